@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(redoguard VERSION 0.6.0 LANGUAGES CXX)
+project(redoguard VERSION 0.7.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -11,12 +11,15 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -fno-omit-frame-pointer")
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 
+option(REDOGUARD_UNITY "Compile up to ten source files as one translation unit, in a third of the time" ON)
 option(REDOGUARD_TESTS "Build the unit tests and the simulator" OFF)
 option(REDOGUARD_MUTATIONS "Compile the deliberate protocol bugs that the simulator must detect" OFF)
 option(REDOGUARD_FUZZERS "Build the libFuzzer programs; needs Clang and REDOGUARD_TESTS" OFF)
 set(REDOGUARD_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined or thread")
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+# GCC takes a source file that another includes for a header, and warns about its anonymous namespace.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
 # asio detects this differently depending on the order of includes, and then frees with the wrong function.
 add_compile_definitions(ASIO_HAS_STD_ALIGNED_ALLOC=1)
 if(REDOGUARD_MUTATIONS)

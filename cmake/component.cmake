@@ -1,12 +1,54 @@
-# Defines the library redoguard_NAME from the *.cc files of the calling directory, and the test program
-# NAME_test from its *_test.cc files. Files named main.cc, *_main.cc or *_fuzzer.cc belong to neither. With
-# REDOGUARD_FUZZERS, each *_fuzzer.cc becomes a libFuzzer program of the target `fuzzers`. TEST_SHARDS divides
+# Replaces the source files in LIST_VARIABLE with generated files that include up to ten of one directory each, so
+# names in anonymous namespaces must be unique within a component. CMAKE_UNITY_BUILD would write absolute paths, with
+# which checkouts share no compiler cache entries. Clang's analyzer checks the files that a UnifiedSource includes.
+function(redoguard_combine_sources list_variable)
+  list(TRANSFORM ${list_variable} REPLACE "/[^/]*$" "" OUTPUT_VARIABLE directories)
+  list(REMOVE_DUPLICATES directories)
+  foreach(directory IN LISTS directories)
+    file(GLOB directory_files RELATIVE ${PROJECT_SOURCE_DIR}/src ${directory}/*.cc)
+    set(includes "")
+    foreach(file IN LISTS directory_files)
+      if(${PROJECT_SOURCE_DIR}/src/${file} IN_LIST ${list_variable})
+        list(APPEND includes "#include \"${file}\"  // NOLINT(bugprone-suspicious-include)\n")
+      endif()
+    endforeach()
+    list(LENGTH includes file_count)
+    math(EXPR unit_count "(${file_count} + 9) / 10")
+    cmake_path(GET directory FILENAME directory_name)
+    foreach(unit_number RANGE 1 ${unit_count})
+      math(EXPR begin_index "${file_count} * (${unit_number} - 1) / ${unit_count}")
+      math(EXPR include_count "${file_count} * ${unit_number} / ${unit_count} - ${begin_index}")
+      list(SUBLIST includes ${begin_index} ${include_count} unit_includes)
+      string(JOIN "" content ${unit_includes})
+      set(unit ${CMAKE_CURRENT_BINARY_DIR}/UnifiedSource-${directory_name}-${list_variable}-${unit_number}.cc)
+      file(CONFIGURE OUTPUT ${unit} CONTENT "${content}" @ONLY)
+      list(APPEND units ${unit})
+    endforeach()
+  endforeach()
+  set(${list_variable} ${units} PARENT_SCOPE)
+endfunction()
+
+# Defines the library redoguard_NAME from the *.cc files of the calling directory and its SUBDIRECTORIES, and
+# the test program NAME_test from their *_test.cc files. Files named main.cc, *_main.cc or *_fuzzer.cc belong to neither.
+# With REDOGUARD_FUZZERS, each *_fuzzer.cc becomes a libFuzzer program of the target `fuzzers`. TEST_SHARDS divides
 # a slow test program into that many tests, which CTest runs in parallel. All have the label NAME.
+# REPLACEABLE files stay translation units of their own, so that a test program can replace them at link time.
 function(redoguard_add_component name)
-  cmake_parse_arguments(PARSE_ARGV 1 component "" "TEST_SHARDS" "DEPENDS;TEST_DEPENDS")
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+  cmake_parse_arguments(PARSE_ARGV 1 component "" "TEST_SHARDS" "DEPENDS;TEST_DEPENDS;SUBDIRECTORIES;REPLACEABLE")
+  list(TRANSFORM component_SUBDIRECTORIES APPEND /*.cc OUTPUT_VARIABLE subdirectory_patterns)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc ${subdirectory_patterns})
+  set(test_sources ${sources})
+  set(fuzzer_sources ${sources})
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+  list(FILTER fuzzer_sources INCLUDE REGEX "_fuzzer\\.cc$")
   list(FILTER sources EXCLUDE REGEX "(_test|[/_]main|_fuzzer)\\.cc$")
+  if(REDOGUARD_UNITY)
+    list(TRANSFORM component_REPLACEABLE PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
+    list(REMOVE_ITEM sources ${component_REPLACEABLE})
+    redoguard_combine_sources(sources)
+    list(APPEND sources ${component_REPLACEABLE})
+    redoguard_combine_sources(test_sources)
+  endif()
 
   set(scope INTERFACE)
   if(sources)
@@ -33,7 +75,6 @@ function(redoguard_add_component name)
   endif()
 
   if(REDOGUARD_FUZZERS)
-    file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cc)
     foreach(source IN LISTS fuzzer_sources)
       cmake_path(GET source STEM fuzzer)
       add_executable(${fuzzer} ${source})

@@ -1,7 +1,8 @@
 include(GNUInstallDirs)
 install(TARGETS redoguard)
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
-install(FILES packaging/redoguard.toml packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/redoguard)
+install(FILES packaging/redoguard.toml packaging/alerts.yml packaging/dashboard.json
+  DESTINATION ${CMAKE_INSTALL_DATADIR}/redoguard)
 install(DIRECTORY docs/ TYPE DOC)
 install(DIRECTORY examples TYPE DOC PATTERN __pycache__ EXCLUDE)
 install(FILES CHANGELOG.md TYPE DOC)

@@ -1,3 +1,4 @@
+import java.nio.charset.StandardCharsets;
 import java.sql.*;
 import java.time.*;
 import java.util.*;
@@ -6,8 +7,9 @@ import java.util.*;
  * Makes each payment exactly once, through conflicts, outages and failovers.
  *
  * <p>Usage: java -cp postgresql.jar PaymentClient.java jdbc:postgresql://HOST:PORT,HOST:PORT/redoguard, with
- * PGUSER and PGPASSWORD. Each input line is "PAYMENT_ID DEBTOR_ID CREDITOR_ID AMOUNT". The tables are
- * those of workloads/schema.sql.
+ * PGUSER and PGPASSWORD. Each input line is "PAYMENT_ID DEBTOR_ID CREDITOR_ID AMOUNT". It calls the
+ * function of post_payment.sql. It prints "paid PAYMENT_ID" for each payment. It reports a rejected line,
+ * continues, and then exits with 1.
  */
 public class PaymentClient {
   static final Duration RETRY_TIMEOUT = Duration.ofSeconds(120);
@@ -16,6 +18,9 @@ public class PaymentClient {
   // Class 08 is an unknown outcome or a lost connection. The others are no standby, a session closed by a
   // role change, not the primary, a lost snapshot, a shared memory limit, and too many connections.
   static final String RECONNECT_STATES = "08...|57P03|57P01|25006|72000|53200|53300";
+  // Invalid data and violated constraints.
+  static final String REJECTION_STATES = "2[23]...";
+  static final String INVALID_PAYMENT = "22000";
 
   record Payment(long paymentId, long debtorId, long creditorId, long amount) {}
 
@@ -28,39 +33,33 @@ public class PaymentClient {
 
   /** Returns once the payment is committed and protected, by this call or an earlier attempt. */
   void makePayment(Payment payment) throws SQLException, InterruptedException {
-    Instant deadline = Instant.now().plus(RETRY_TIMEOUT);
-    boolean isConflict = false;
+    long startTime = System.nanoTime();
     while (true) {
       try {
-        if (isConflict) connection.rollback();
         runTransaction(payment);
         return;
       } catch (SQLException error) {
         String state = String.valueOf(error.getSQLState());
-        isConflict = state.equals(SERIALIZATION_FAILURE);
-        if (Instant.now().isAfter(deadline) || !(isConflict || state.matches(RECONNECT_STATES))) throw error;
+        boolean isConflict = state.equals(SERIALIZATION_FAILURE);
+        if (!isConflict && connection != null) connection.close();
+        boolean isTimedOut = System.nanoTime() - startTime > RETRY_TIMEOUT.toNanos();
+        if (isTimedOut || !(isConflict || state.matches(RECONNECT_STATES))) throw error;
         System.err.println("retrying payment_id=" + payment.paymentId + " sqlstate=" + state);
-        if (!isConflict) {
-          if (connection != null) connection.close();
-          Thread.sleep(RETRY_DELAY.toMillis());
-        }
+        if (!isConflict) Thread.sleep(RETRY_DELAY.toMillis());
       }
     }
   }
 
   void runTransaction(Payment payment) throws SQLException {
     if (connection == null || connection.isClosed()) openConnection();
-    // The primary key resolves an unknown outcome: no row is inserted if an earlier attempt committed.
-    int insertedCount = executeUpdate(
-        "INSERT INTO payments (payment_id, debtor_id, creditor_id, amount, message)"
-            + " VALUES (?, ?, ?, ?, '') ON CONFLICT DO NOTHING",
-        payment.paymentId, payment.debtorId, payment.creditorId, payment.amount);
-    if (insertedCount == 1) {
-      String update = "UPDATE accounts SET balance = balance + ? WHERE account_id = ?";
-      executeUpdate(update, -payment.amount, payment.debtorId);
-      executeUpdate(update, payment.amount, payment.creditorId);
+    // The function has no further effect if an attempt with an unknown outcome has committed.
+    try (PreparedStatement call = connection.prepareStatement("SELECT post_payment(?, ?, ?, ?)")) {
+      call.setLong(1, payment.paymentId);
+      call.setLong(2, payment.debtorId);
+      call.setLong(3, payment.creditorId);
+      call.setLong(4, payment.amount);
+      call.execute();
     }
-    connection.commit();
   }
 
   static Properties makeDriverProperties() {
@@ -73,25 +72,39 @@ public class PaymentClient {
 
   void openConnection() throws SQLException {
     connection = DriverManager.getConnection(url, makeDriverProperties());
-    connection.setAutoCommit(false);
   }
 
-  int executeUpdate(String text, long... parameters) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(text)) {
-      for (int index = 0; index < parameters.length; index++) statement.setLong(index + 1, parameters[index]);
-      return statement.executeUpdate();
+  static Payment parsePayment(String line) throws SQLException {
+    try {
+      long[] fields = Arrays.stream(line.split("\\s+")).mapToLong(Long::parseLong).toArray();
+      if (fields.length == 4) return new Payment(fields[0], fields[1], fields[2], fields[3]);
+    } catch (NumberFormatException error) {
+      throw new SQLException("invalid integer. " + error.getMessage(), INVALID_PAYMENT);
     }
+    throw new SQLException("expected PAYMENT_ID DEBTOR_ID CREDITOR_ID AMOUNT", INVALID_PAYMENT);
   }
 
-  void processInput() throws SQLException, InterruptedException {
-    for (Scanner input = new Scanner(System.in); input.hasNextLong(); ) {
-      Payment payment = new Payment(input.nextLong(), input.nextLong(), input.nextLong(), input.nextLong());
-      makePayment(payment);
-      System.out.println("paid " + payment.paymentId);
+  /** Returns the exit status. */
+  int processInput() throws SQLException, InterruptedException {
+    int exitStatus = 0;
+    Scanner input = new Scanner(System.in, StandardCharsets.UTF_8);
+    for (int lineNumber = 1; input.hasNextLine(); lineNumber++) {
+      String line = input.nextLine().replaceFirst("^\uFEFF", "").strip();
+      if (line.isEmpty()) continue;
+      try {
+        Payment payment = parsePayment(line);
+        makePayment(payment);
+        System.out.println("paid " + payment.paymentId);
+      } catch (SQLException error) {
+        if (!String.valueOf(error.getSQLState()).matches(REJECTION_STATES)) throw error;
+        System.err.println("rejected line " + lineNumber + ": " + error.getMessage());
+        exitStatus = 1;
+      }
     }
+    return exitStatus;
   }
 
   public static void main(String[] arguments) throws Exception {
-    new PaymentClient(arguments[0]).processInput();
+    System.exit(new PaymentClient(arguments[0]).processInput());
   }
 }

@@ -16,7 +16,6 @@ public class PooledPaymentClient extends PaymentClient {
     config.setJdbcUrl(url);
     config.setDataSourceProperties(makeDriverProperties());
     config.addDataSourceProperty("loadBalanceHosts", "true");
-    config.setAutoCommit(false);
     // The default of 5 s would be spent on each pooled connection to a machine that has stopped.
     config.setValidationTimeout(1000);
     // The application must also start while no site is the primary.
@@ -44,6 +43,6 @@ public class PooledPaymentClient extends PaymentClient {
   }
 
   public static void main(String[] arguments) throws Exception {
-    new PooledPaymentClient(arguments[0]).processInput();
+    System.exit(new PooledPaymentClient(arguments[0]).processInput());
   }
 }

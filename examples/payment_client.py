@@ -2,7 +2,8 @@
 """Makes each payment exactly once, through conflicts, outages and failovers.
 
 Usage: payment_client.py postgresql://HOST:PORT,HOST:PORT/redoguard, with PGUSER and PGPASSWORD.
-Each input line is "PAYMENT_ID DEBTOR_ID CREDITOR_ID AMOUNT". The tables are those of workloads/schema.sql.
+Each input line is "PAYMENT_ID DEBTOR_ID CREDITOR_ID AMOUNT". It calls the function of post_payment.sql.
+It prints "paid PAYMENT_ID" for each payment. It reports a rejected line, continues, and then exits with 1.
 """
 
 import contextlib
@@ -71,26 +72,35 @@ class PaymentClient:
     def run_transaction(self, payment_id: int, debtor_id: int, creditor_id: int, amount: int) -> None:
         if self.connection is None or self.connection.closed:
             self.connection = self.open_connection()
-        with limit_response_time(self.connection), self.connection.transaction():
-            # The primary key resolves an unknown outcome: no row is inserted if an earlier attempt committed.
-            inserted = self.connection.execute(
-                "INSERT INTO payments (payment_id, debtor_id, creditor_id, amount, message)"
-                " VALUES (%s, %s, %s, %s, '') ON CONFLICT DO NOTHING",
+        # The function has no further effect if an attempt with an unknown outcome has committed.
+        with limit_response_time(self.connection):
+            self.connection.execute(
+                "SELECT post_payment(%s::bigint, %s::bigint, %s::bigint, %s::bigint)",
                 (payment_id, debtor_id, creditor_id, amount),
             )
-            if inserted.rowcount == 1:
-                update = "UPDATE accounts SET balance = balance + %s WHERE account_id = %s"
-                self.connection.execute(update, (-amount, debtor_id))
-                self.connection.execute(update, (amount, creditor_id))
 
 
-def main() -> None:
+def main() -> int:
+    if len(sys.argv) != 2:
+        print(__doc__, file=sys.stderr)
+        return 2
     client = PaymentClient(sys.argv[1])
-    for line in sys.stdin:
-        payment_id, debtor_id, creditor_id, amount = map(int, line.split())
-        client.make_payment(payment_id, debtor_id, creditor_id, amount)
-        print("paid", payment_id, flush=True)
+    exit_status = 0
+    for line_number, line in enumerate(sys.stdin, 1):
+        fields = line.removeprefix("\ufeff").split()
+        if not fields:
+            continue
+        try:
+            if len(fields) != 4:
+                raise ValueError("expected PAYMENT_ID DEBTOR_ID CREDITOR_ID AMOUNT")
+            payment_id, debtor_id, creditor_id, amount = map(int, fields)
+            client.make_payment(payment_id, debtor_id, creditor_id, amount)
+            print("paid", payment_id, flush=True)
+        except (ValueError, psycopg.DataError, psycopg.IntegrityError) as error:
+            print(f"rejected line {line_number}: {error}", file=sys.stderr)
+            exit_status = 1
+    return exit_status
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

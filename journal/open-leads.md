@@ -4,21 +4,47 @@ The testers, all models, left these. Each comes from reading unless it says othe
 
 | Area | Lead |
 |---|---|
-| Exports | Seen once in 9 runs, whose output is lost, and not in 18 later ones: both seeds of the runbook for a commit on an outdated page exited with 0 and wrote no export |
-| Exports | Seen once: `rejoin` just after a site's start discarded its export of 78 s because the site record changed, and then timed out. The export of one 2.3 GiB transaction took 10 GiB of memory, and automatic exports run inside storage |
-| Page SCNs | Upgrades and outdated files were tested independently, but not single lost sectors of the table, or a kill inside its migration |
-| Backups | `--follow` only logs that a base backup cannot be checked, so `status` omits it. A base backup from before the repair of an outdated page still restores that page |
+| Storage | Clients get no backpressure from relocation, so they may write sparse segments faster than it frees them |
+| Storage | A full disk probably refuses the commits of a relocation too, so sparse segments would stay until space is added |
+| Storage | The plan of a relocation assumes 32 MiB/s, but above 3 GiB of free space a scan moves 256 KiB per round trip. With a distant synchronous standby and a write load, the copies may be sparser than the originals |
 | etcd | A stale heartbeat made a member with an old disk panic, under a discarded variant of a fix. A reachable learner that is never promoted may block other members |
-| Commit path | A long forwarded transaction whose redo is recycled may get 08007. Seen once: `no valid lease` on a healthy instance while the coordinator was paused repeatedly |
-| Commit path | Seen once in 11 runs: a one-row UPDATE waited 15 s behind a large transaction on other tables. The eviction at a round trip of 0.2 s between instances has no independent test under CPU overload |
-| Snapshots | `can_keep_unprotected_point` skips its check of a storage restart if the membership tokens are equal, which an old disk might cause |
-| SQL | Seen: `int2[] \|\| int4[]` in a catalog query gets 42846 |
-| Apply | Without readers, the 16 MiB of small records that are being applied could wrap the history of a cache below about 100 MiB, and a first read would then get 72000 |
-| Status | Seen once, with TLS at a load average above 200: all sites were `unreachable` while commits worked |
+| Commit path | Seen once: `no valid lease` on a healthy instance while the coordinator was paused repeatedly |
+| Commit path | Seen once in 11 runs: a one-row UPDATE waited 15 s behind a large transaction on other tables |
+| Snapshots | In one run with applier failures, 34 transactions got 72000 at an age of at least 5 s. Their age at the fault was not recorded. A standby instance that lacks storage for over 10 s during a promotion may lose its snapshots |
+| Schema changes | Seen once: after SIGTERM during the abort of an online change, its constraint stayed enforced for 18.5 s instead of about 15 s |
+| Commit path | A large transaction whose [parts expire](bugs/waiting-transaction-parts.md) in every run repeats until it is cancelled |
+| Maximum availability | At a load average up to 377: a receiver crash during a large frame degraded a healthy standby in 3 of 10 runs. Seen once each: a stalled apply worker took 2.9 s to degrade, and a stalled `storage-pages` loop never did |
+| etcd | In 1 of 3 runs with two witnesses, site c down and a slow leader, commits stopped for at least 7.8 s |
+| Rejoin | A rewind seems to drop older retained redo, so a switchover to that site can force a seed of the third. After forks, exports listed up to 168 rows that the final primary kept |
+| Exports | The export of one 2.3 GiB transaction took 10 GiB of memory, and automatic exports run inside storage |
+| Retention | Outcome recovery takes no hold, and relies on `min_retained_redo_size`. `base_repair` does not use `CheckpointReader` |
+| etcd | On saturated cores the leader can still move to the distant site. Once, with 700 ms links to the leader, commits stopped for 11 s because no election was requested |
+| Backup | An increment still verifies all shared files of its directory. `verify` does not compare a reference's own checksum when its frame is intact, does not resume inside one table's indexes, and reads from the applier without throttling |
+| Membership | Seen on a starved machine, with 2 instances: they left and joined repeatedly (`a connection to another instance broke`), and nothing committed for about a minute |
+| Random keys | A large UPDATE, DELETE or COPY locks whole buckets. A damaged page of a bucket stops inserts once its section needs a merge. The rows export prints all rows of a bucket with one changed page. The simulator's trees are too small to form buckets |
+| SQL | Ledgers that read one parent or reference table [commit on one instance](decisions/calls-on-the-writer.md). A lossy failover does not list the revocations that it drops. One disk image that is promoted by force twice without etcd gets the same [share of each sequence](decisions/sequences.md) |
+| Exports | Exports and `redo dump` omit changes of schemas, sequences and types |
+| Role changes | `kFencedStandbyGrants` has no scripted test |
+| Tests | With grants, `test_a_slow_member_stops_commits_for_less_than_two_seconds` needs no election, so it lacks a case under maximum performance. |
 
-Still unexplained from earlier records: [different rows in a final read](bug-5.7-inconclusive-final-read.md) and a
-[handoff of 27 s](bug-5.11-slow-handoff.md) did not reproduce, and the code of [five earlier runs of seeds](bug-5.4-untraced-seeds.md) is not in the history.
+## Closed leads
+
+| Lead | Verdict |
+|---|---|
+| Five leads about backups, two of them wrong answers around clock steps | [Reproduced and fixed](bugs/backup-time-leads.md) |
+| The `statement_timeout` of a repeated statement uses the wall clock | Reproduced and fixed |
+| `seed` writes no export for a standby that has not met an outdated change | Reproduced and fixed |
+| No `.rows` file after an interrupted rewind; `FILE.incomplete` and `FILE.missing` replace earlier files | The first reproduced, the second true by reading; both fixed |
+| `rejoin` times out after it has discarded an export | Fixed by reading, without a test |
+| Lost sectors of the page SCN table, and a kill inside its migration | Each alone refuted; [together reproduced and fixed](bugs/interrupted-page-scn-migration.md) |
+| Expiry does not wait for the comparison of pages with redo | True by reading, and fixed (`KeepsTheLastBaseWithoutAnOutdatedPage`) |
+| All sites `unreachable` on a busy machine | [Reproduced and fixed](bugs/busy-machine-reports-closed-primary.md) |
+| Three differences of portals from PostgreSQL's | `SET` and `SHOW` are fixed. That [two bound updates](bugs/large-result-fetched-late.md) both change a row is documented; PostgreSQL silently skips one |
+| A query at a daylight-saving gap differed from PostgreSQL | Not reproduced. 5,040 comparisons of `date`, `timestamp` and `timestamptz` around gaps and overlaps of five zones, through primary keys and indexes, matched PostgreSQL 15's sequential scans |
+
+Still unexplained from earlier records: [different rows in a final read](bugs/5.7-inconclusive-final-read.md) and a
+[handoff of 27 s](bugs/5.11-slow-handoff.md) did not reproduce, and the code of [five earlier runs of seeds](bugs/5.4-untraced-seeds.md) is not in the history.
 
 ## Fixes without an independent test under their own fault
 
-The testers only read these, or ran them without a new variant of the fault: 1.14, 1.15, 2.14; degrading during a large frame; placement beside a late link; the loss time after a fork; DROP with a damaged page; and the later fixes for the testers' own finds.
+Several fixes of 0.6.1 for the testers' own finds were only read, or run without a new variant of the fault: those for memory accounting and catalog queries, and some for backups, such as the verification before expiry.

@@ -70,6 +70,13 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Site {{ $labels.site }} is {{ $value | humanizeDuration }} behind."}
+      - alert: RedoGuardLagIsUnknown
+        expr: >-
+          (group by (job, site) (redoguard_site_published_scn) unless on (job, site) redoguard_site_apply_lag_seconds)
+          or (group by (job, directory, id) (redoguard_backup_gap) unless on (job, id) redoguard_backup_lag_seconds)
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The lag of {{ $labels.site }}{{ $labels.directory }} is unknown; check the wall clocks."}
       - alert: RedoGuardLinkIsLate
         expr: redoguard_link_assisted == 1
         for: 5m
@@ -94,3 +101,33 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Redo was recycled before the backup in {{ $labels.directory }} archived it."}
+      - alert: RedoGuardNoBackup
+        expr: group by (job) (redoguard_cluster_epoch) unless on (job) redoguard_backup_restorable == 1
+        for: 6h
+        labels: {severity: warning}
+        annotations: {summary: "No `backup --follow` has a restorable base backup."}
+      - alert: RedoGuardCommitsAreSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(redoguard_commit_duration_seconds_bucket[5m]))) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Over 1% of the commits take longer than 50 ms."}
+      - alert: RedoGuardNewEpoch
+        expr: max by (job) (redoguard_cluster_epoch) > max by (job) (redoguard_cluster_epoch offset 10m)
+        labels: {severity: warning}
+        annotations: {summary: "The primary has changed or restarted; `redoguard history` gives the reason."}
+      - alert: RedoGuardSynchronousStandbyIsDistant
+        expr: >
+          min by (job, standby) (redoguard_link_round_trip_seconds) > 0.01 and on (job, standby)
+          label_replace(redoguard_site_role{role="synchronous"}, "standby", "$1", "site", "(.*)")
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Each commit waits over 10 ms for site {{ $labels.standby }}."}
+      - alert: RedoGuardMaintenanceLasts
+        expr: max by (job, site) (redoguard_site_in_maintenance) == 1
+        for: 12h
+        labels: {severity: warning}
+        annotations: {summary: "Site {{ $labels.site }} gets no role until `redoguard maintenance end`."}
+      - alert: RedoGuardCertificateExpires
+        expr: min by (job) (redoguard_certificate_expiry_seconds) < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "A certificate expires within 30 days; run `redoguard renew-certificate`."}

@@ -1,6 +1,7 @@
 """Fixtures for tests on real processes. tests/README.md lists the environment variables."""
 
 import contextlib
+import itertools
 import os
 import re
 import shutil
@@ -12,16 +13,25 @@ import pytest
 
 from harness import REPOSITORY_DIRECTORY, Cluster, PostgresServer
 from harness.cluster import run_cluster
+from harness.failure_summary import FailureSummary
 from harness.postgres import run_postgres
 
 CRASH_REPORT = re.compile(
     r"^.*(?:ERROR: \w+Sanitizer|WARNING: ThreadSanitizer|runtime error:|check failed:).*$", re.MULTILINE
 )
 CORES_PER_CLUSTER = 5
+DISK_DIRECTORY = REPOSITORY_DIRECTORY / "build" / "test-output"
+TEST_DIRECTORY = Path(os.environ.get("REDOGUARD_TEST_DIRECTORY", DISK_DIRECTORY))
 failed_tests: list[str] = []
+active_output_directories: list[Path] = []
 
 
-def pytest_configure() -> None:
+def pytest_configure(config: pytest.Config) -> None:
+    set_scheduling_policy()
+    config.pluginmanager.register(FailureSummary(config, active_output_directories))
+
+
+def set_scheduling_policy() -> None:
     """With too few cores, a cluster's 200 threads spend most of the time preempting each other. Under
     SCHED_BATCH, which child processes inherit, a woken thread waits for the running one instead.
     """
@@ -31,8 +41,9 @@ def pytest_configure() -> None:
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
-    """Slow tests and fault scenarios run first, so that all jobs end together. Tests of shared_cluster run
-    last, because that cluster uses CPU time until its job exits.
+    """Slow tests and fault scenarios run early, so that all jobs end together. The slow ones need the most
+    CPU time and memory, so they are spread over the first quarter. Tests of shared_cluster run last, because
+    that cluster uses CPU time until its job exits.
     """
     items.sort(
         key=lambda item: (
@@ -42,6 +53,9 @@ def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
             item.path.parent.name != "operations",
         )
     )
+    slow_test_count = len(list(itertools.takewhile(lambda item: item.get_closest_marker("slow"), items)))
+    for index in reversed(range(slow_test_count)):
+        items.insert(max(index, index * len(items) // (4 * slow_test_count)), items.pop(index))
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -51,14 +65,17 @@ def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
 
 
 @contextlib.contextmanager
-def create_output_directory(name: str) -> Iterator[Path]:
-    """A directory on the real disk, kept only if a test fails while it exists."""
-    parent = Path(os.environ.get("REDOGUARD_TEST_DIRECTORY", REPOSITORY_DIRECTORY / "build" / "test-output"))
+def create_output_directory(name: str, parent: Path = TEST_DIRECTORY) -> Iterator[Path]:
+    """A new directory in `parent`, kept only if a test fails while it exists."""
     parent.mkdir(parents=True, exist_ok=True)
     directory = Path(tempfile.mkdtemp(prefix=re.sub(r"\W+", "_", name)[:60] + "-", dir=parent.resolve()))
     print(f"output directory: {directory}")
     initial_failure_count = len(failed_tests)
-    yield directory
+    active_output_directories.append(directory)
+    try:
+        yield directory
+    finally:
+        active_output_directories.remove(directory)
     reports = [
         f"{log}: {line}"
         for log in directory.glob("*/logs/*.log")
@@ -71,7 +88,8 @@ def create_output_directory(name: str) -> Iterator[Path]:
 
 @pytest.fixture
 def output_directory(request: pytest.FixtureRequest) -> Iterator[Path]:
-    with create_output_directory(request.node.name) as directory:
+    parent = DISK_DIRECTORY if request.node.get_closest_marker("real_disk") else TEST_DIRECTORY
+    with create_output_directory(request.node.name, parent) as directory:
         yield directory
 
 

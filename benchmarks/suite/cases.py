@@ -9,6 +9,8 @@ from suite.backlog import measure_apply
 from suite.concurrent_work import BatchWork, LargeCopy, measure_standby_scans
 from suite.faults import Fault, add_answer_figures, add_instance_figures, add_survivor_figures
 from suite.indexes import measure_index_build, measure_indexed_payments
+from suite.ledger import measure_ledger_function
+from suite.maintenance import MAINTENANCE_CASES
 from suite.mixed_work import MixedWork
 from suite.model import Case
 from suite.payments import measure_bursts, measure_payments
@@ -22,10 +24,21 @@ SMALL_CACHE = "--cache-size 64MiB"
 # A tenth of the accounts is several times this size.
 FULL_CACHE = "--cache-size 8MiB"
 STORAGE_KILLED = Fault(((1, "dev kill a.storage"),), moves_primary=True)
+# Paused instances would keep the verification waiting for its connections.
+PRIMARY_PAUSED = Fault(((1, "dev pause a"), (8, "dev kill a")), moves_primary=True)
 
 make_workload_case = functools.partial(Case, measure_payments)
 make_operation_case = functools.partial(Case, account_divisor=10)
 make_isolated_case = functools.partial(Case, can_share_cluster=False, runs_on_postgresql=False, max_warmup=4)
+
+make_city_case = functools.partial(make_isolated_case, has_site_d=True, duration=8)
+
+
+def make_etcd_case(sites: str, start_command: str, end_command: str) -> Case:
+    """The members of `sites` fail for 5 s."""
+    commands = (1, start_command), (6, end_command)
+    steps = tuple((offset, f"dev {command} {site}.etcd") for offset, command in commands for site in sites)
+    return make_isolated_case(Fault(steps), duration=8)
 
 
 def make_failover_case(*steps: tuple[float, str], duration: float = 8) -> Case:
@@ -117,8 +130,13 @@ CASES: dict[str, Case] = {
     ),
     "storage-killed": make_failover_case(*STORAGE_KILLED.steps, duration=12),
     "storage-paused": make_failover_case((1, "dev pause a.storage")),
-    # Paused instances would keep the verification waiting for its connections.
-    "site-paused": make_failover_case((1, "dev pause a"), (8, "dev kill a")),
+    "site-paused": make_failover_case(*PRIMARY_PAUSED.steps),
+    "city-standby-paused": make_city_case(Fault(((1, "dev pause b"), (8, "dev kill b")))),
+    "city-primary-paused": make_city_case(PRIMARY_PAUSED),
+    "city-fast-failover": make_city_case(PRIMARY_PAUSED, cluster_options="--set failover_timeout=250ms"),
+    "etcd-paused": make_etcd_case("abc", "pause", "resume"),
+    "etcd-leader-killed": make_etcd_case("b", "kill", "start"),
+    "etcd-majority-killed": make_etcd_case("bc", "kill", "start"),
     "site-cut": make_failover_case((1, "dev link a b --cut"), (1, "dev link a c --cut")),
     "switchover": make_isolated_case(Fault(((1, "switchover --to b"),), moves_primary=True)),
     "link-late": make_isolated_case(
@@ -138,6 +156,8 @@ CASES: dict[str, Case] = {
         f"{key}-keys": make_workload_case(f"--key {key}")
         for key in ("uuid", "text", "composite", "increasing")
     },
+    "five-rows": make_workload_case("--participants 300"),
+    "overdrafts": make_workload_case("--overdraft-share 0.01", can_share_cluster=False),
     "hot-account": make_workload_case("--accounts 300 --distribution uniform --hot-account-share 0.45"),
     "moving-hot-set": make_workload_case("--hot-set-period 1s"),
     "interactive": make_workload_case("--style interactive --transaction-timeout 30s", connection_count=256),
@@ -189,6 +209,7 @@ CASES: dict[str, Case] = {
         shared_buffers="128MB",
     ),
     "read-then-write": make_operation_case(operations.measure_read_then_write, connection_count=96),
+    "ledger-function": make_operation_case(measure_ledger_function, connection_count=400),
     "pipeline": make_operation_case(operations.measure_pipeline),
     **{
         f"sweep-{name}-{count}": make_operation_case(
@@ -199,6 +220,7 @@ CASES: dict[str, Case] = {
     },
     "backup-and-restore": make_isolated_case(backups.measure_backup_and_restore),
     "during-backup": make_isolated_case(backups.measure_payments_during_backup),
+    **MAINTENANCE_CASES,
     "small-cache": make_isolated_case(measure_memory, "--distribution uniform", cluster_options=SMALL_CACHE),
     **{f"data-{factor}x": make_size_case(factor, 400_000_000, "--cache-size 256MiB") for factor in (1, 10)},
     **{

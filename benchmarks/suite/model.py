@@ -1,6 +1,7 @@
 """The types that cases, systems and measurements share."""
 
 import abc
+import json
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Callable, ContextManager
@@ -25,6 +26,8 @@ class Case:
     rate_per_connection: int = 40
     connection_count: int | None = None
     instance_count: int = 4
+    # Adds a third site in the city, with the list of standbys a,b,d.
+    has_site_d: bool = False
     # Further options of `redoguard dev up`.
     cluster_options: str = ""
     # Divides the number of accounts.
@@ -59,6 +62,9 @@ class System(abc.ABC):
 
     def list_process_ids(self) -> dict[str, int]:
         """The server processes whose CPU time is measured, by name."""
+        return {}
+
+    def list_proxy_process_ids(self) -> dict[str, int]:
         return {}
 
     def make_client_launcher(self) -> list[str]:
@@ -109,7 +115,7 @@ class Run:
 
 
 def measure_disk_size(directory: Path, pattern: str = "*") -> int:
-    size = 0
+    size = sum(json.loads(file.read_text())["used_bytes"] for file in directory.glob("*.volume"))
     for file in directory.rglob(pattern):
         try:
             size += file.stat().st_blocks * 512

@@ -51,6 +51,9 @@ class RedoGuardSystem(System):
         processes = self.cluster.list_processes().items()
         return {name: entry["pid"] for name, entry in processes if entry["pid"] and name[0] in SITES}
 
+    def list_proxy_process_ids(self) -> dict[str, int]:
+        return {"proxy": self.cluster.list_processes()["proxy"]["pid"]}
+
     def make_client_launcher(self) -> list[str]:
         bench_cores = self.environment.get("REDOGUARD_BENCH_CORES")
         if not bench_cores:
@@ -160,7 +163,8 @@ class RedoGuardLauncher:
                 subprocess.run(["cp", "--archive", "--sparse=never", template, directory], check=True)
             # Neither the copy nor the deletion of the previous cluster may be written during the measurement.
             os.sync()
-            with self.start_cluster(f"--instances {case.instance_count} {case.cluster_options}") as system:
+            topology = f"--instances {case.instance_count} {'--site-d full' if case.has_site_d else ''}"
+            with self.start_cluster(f"{topology} {case.cluster_options}") as system:
                 if uses_template:
                     system.warm_caches()
                 else:

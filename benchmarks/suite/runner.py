@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import json
 import math
+import os
 import shutil
 import signal
 import tempfile
@@ -127,7 +128,8 @@ class Suite:
         use_count = sum(
             other.get_template_key() == request.get_template_key() for other in arguments.requests
         )
-        return launcher.start_system(request.case, account_count, uses_template=use_count > 1)
+        uses_template = use_count > 1 and not arguments.memory_volumes and not request.case.has_site_d
+        return launcher.start_system(request.case, account_count, uses_template)
 
     def prepare_run(self, request: Request, output_stem: Path) -> Run:
         arguments, case, rate = self.arguments, request.case, request.rate
@@ -241,6 +243,11 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     add_argument("--repeat", type=int, default=1, help="how often the whole list runs; default: %(default)s")
     add_argument("--shared-cluster", action="store_true", help="reuse a cluster where cases allow it")
     add_argument("--data-directory", type=Path, default=Path("/var/tmp"), help="default: %(default)s")
+    add_argument(
+        "--memory-volumes",
+        metavar="SIZE",
+        help="give each site a volume of that size in memory; the servers are then redoguard_memory",
+    )
     add_argument("--backup-directory", type=Path, help="default: the data directory")
     add_argument("--max-disk-gb", type=float, default=math.inf, help="ends the load; default: %(default)s")
     add_argument("--disk-probe", action="store_true", help="measure durable appends for 2 s after each case")
@@ -261,7 +268,11 @@ def create_parser(description: str) -> argparse.ArgumentParser:
 
 def parse_arguments(parser: argparse.ArgumentParser) -> argparse.Namespace:
     arguments = parser.parse_args()
-    arguments.binaries = {"redoguard": get_binary_path()} | dict(arguments.binary)
+    binary = get_binary_path()
+    if arguments.memory_volumes:
+        binary = binary.with_name("redoguard_memory")
+        os.environ["REDOGUARD_VOLUME_SIZE"] = arguments.memory_volumes
+    arguments.binaries = {"redoguard": binary} | dict(arguments.binary)
     if arguments.repeat < 1:
         parser.error(f"--repeat={arguments.repeat}: expected at least 1")
     arguments.requests *= arguments.repeat

@@ -29,6 +29,7 @@ def start_bench(servers, output_directory, *arguments):
         ["--key", "composite", "--style", "interactive", "--hot-account-share", 0.45],
         ["--key", "increasing", "--distribution", "uniform", "--burst-factor", 3, "--message-size", 13],
         ["--ledgers", 4, "--key", "composite"],
+        ["--participants", 7, "--overdraft-share", 0.2],
         ["--rotate-tables", "500ms", "--hot-set-period", "300ms"],
     ],
     ids=str,
@@ -41,6 +42,7 @@ def test_workload_variant_passes_verification(postgres, output_directory, argume
     assert report["passed"]
     assert report["payments_lost"] == 0
     assert report["payments"]["acknowledged"] > 0
+    assert (report["payments"]["rejected_overdrafts"] > 0) == ("--overdraft-share" in arguments)
     assert verification["checked_payments"] + verification["truncated_payments"] == len(run.read_record())
 
 

@@ -71,6 +71,10 @@ def check_backup(cluster):
             assert copy.execute_statement("a.1", f"SELECT * FROM {table} ORDER BY id") == expected_rows
         assert copy.execute_statement("a.1", "SELECT content FROM documents WHERE id = 0") == [(DOCUMENT,)]
         assert "the indexes of table transfers match its rows" in copy.run_command("verify")
+    backup.run_command()
+    (continued_series,) = backup.get_listing()["series"]
+    assert continued_series["last_scn"] > series["last_scn"]
+    assert "intact" in backup.run_command("--verify").stdout
 
 
 @pytest.mark.parametrize("format_version", [1, 2, 3, 4, 5])

@@ -2,6 +2,7 @@
 
 import configparser
 import contextlib
+import json
 import os
 import re
 import shlex
@@ -91,6 +92,7 @@ def test_the_package_runs_three_sites_and_fails_over(package_root):
         wait_until(lambda: "ready: to site b" in run_command("status", check=False))
         storage_processes["a"].kill()
         with connect_to("b.1", "redoguard", password, target_session_attrs="read-write") as connection:
+            wait_until(lambda: json.loads(run_command("status", "--json", check=False))["accepts_commits"])
             connection.execute("INSERT INTO ledger VALUES (2)")
         with connect_to("b.2", "auditor", "secret") as connection:
             assert connection.execute("SELECT id FROM ledger ORDER BY id").fetchall() == [(1,), (2,)]

@@ -32,13 +32,13 @@ def test_a_client_without_the_certificate_is_refused(shared_cluster):
     "version, expected_error",
     [("3.7.0", "supported versions of etcd are 3.4, 3.5"), ("3.5.2", "can lose a committed write")],
 )
-def test_an_unknown_etcd_version_is_refused(output_directory, version, expected_error):
-    program = output_directory / "etcd"
+def test_an_unknown_etcd_version_is_refused(output_directory, tmp_path, version, expected_error):
+    program = tmp_path / "etcd"
     program.write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
     program.chmod(0o700)
     with reserve_ports() as base_port:
         arguments = ["dev", "up", "--directory", output_directory / "cluster", "--base-port", base_port]
-        result = run_redoguard(*arguments, environment={"PATH": str(output_directory)}, check=False)
+        result = run_redoguard(*arguments, environment={"PATH": str(tmp_path)}, check=False)
     assert result.returncode == 1 and expected_error in result.stderr
 
 

@@ -1,6 +1,7 @@
 import contextlib
 import http.client
 import json
+import os
 import re
 import resource
 import socket
@@ -10,7 +11,7 @@ import pytest
 
 from harness import REPOSITORY_DIRECTORY, wait_until
 from harness.bench import BenchRun
-from operations.backups import Backup
+from operations.backups import Backup, start_command
 
 PACKAGING_DIRECTORY = REPOSITORY_DIRECTORY / "packaging"
 
@@ -81,17 +82,25 @@ def test_health_checks_do_not_wait_for_idle_connections(shared_cluster):
 
 
 def test_metrics_pass_promtool_and_cover_the_alert_rules_and_the_manual(start_cluster):
-    cluster = start_cluster(instance_count=2)
+    cluster = start_cluster(instance_count=2, settings={"client_tls": True})
     with Backup(cluster).follow_redo():
         wait_until(lambda: "backup_lag_seconds" in send_request(cluster, "a.1", "/metrics")[1])
         texts = [send_request(cluster, instance, "/metrics")[1] for instance in ("a.1", "a.2")]
     for text in texts:
         subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
     exported_names = set(re.findall(r"^# TYPE (redoguard_\w+)", "".join(texts), re.MULTILINE))
-    rules = (PACKAGING_DIRECTORY / "alerts.yml").read_text()
-    assert set(re.findall(r"redoguard_\w+", rules)) <= exported_names
+    rules = "".join((PACKAGING_DIRECTORY / name).read_text() for name in ("alerts.yml", "dashboard.json"))
+    assert {name.removesuffix("_bucket") for name in re.findall(r"redoguard_\w+", rules)} <= exported_names
     manual = (REPOSITORY_DIRECTORY / "docs" / "monitoring.md").read_text()
     assert [name for name in exported_names if f"`{name.removeprefix('redoguard_')}`" not in manual] == []
+
+
+def test_metrics_replace_invalid_utf8_in_a_backup_path(start_cluster):
+    cluster = start_cluster(instance_count=1)
+    backup_directory = cluster.directory.with_name(os.fsdecode(b"backup-\xff-\xc3\xa9"))
+    with start_command(cluster.environment, "backup", backup_directory, "--follow"):
+        wait_until(lambda: "backup_lag_seconds" in send_request(cluster, "a.1", "/metrics")[1], "the metric")
+        assert '/backup-\ufffd-\u00e9"' in send_request(cluster, "a.1", "/metrics")[1]
 
 
 def test_the_stages_of_commits_add_up_to_their_latency(shared_cluster):
@@ -138,3 +147,12 @@ def test_sigterm_drains_an_instance_without_a_failed_commit_on_the_others(cluste
         bench.wait_for_progress()
         report = bench.finish_run()
     assert report["passed"] and report["payments"]["refused"] == report["payments"]["unknown"] == 0
+
+
+def test_promtool_accepts_the_queries_of_the_dashboard(tmp_path):
+    panels = json.loads((PACKAGING_DIRECTORY / "dashboard.json").read_text())["panels"]
+    queries = [target["expr"] for panel in panels for target in panel["targets"]]
+    rules = [{"record": "panel", "expr": query.replace("$__rate_interval", "1m")} for query in queries]
+    file = tmp_path / "rules.yml"
+    file.write_text(json.dumps({"groups": [{"name": "dashboard", "rules": rules}]}))
+    subprocess.run(["promtool", "check", "rules", "--lint=none", file], check=True)

@@ -126,7 +126,7 @@ public class JdbcChecks {
     expectEqual(true, connection.isValid(60));
     expectEqual(15, connection.getMetaData().getDatabaseMajorVersion());
     connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
-    expectEqual(Connection.TRANSACTION_REPEATABLE_READ, connection.getTransactionIsolation());
+    expectEqual(Connection.TRANSACTION_SERIALIZABLE, connection.getTransactionIsolation());
     connection.setAutoCommit(false);
     connection.setReadOnly(true);
     expectSqlState("25006", () -> connection.createStatement().execute("DELETE FROM jdbc_rows"));

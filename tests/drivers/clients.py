@@ -45,6 +45,7 @@ def create_payment_schema(cluster: Cluster, account_count: int) -> None:
     with cluster.connect() as connection:
         connection.execute("DROP TABLE IF EXISTS accounts, payments")
         connection.execute((REPOSITORY_DIRECTORY / "workloads" / "schema.sql").read_bytes())
+        connection.execute((REPOSITORY_DIRECTORY / "examples" / "post_payment.sql").read_bytes())
         with connection.cursor().copy("COPY accounts FROM STDIN") as copy:
             for account_id in range(1, account_count + 1):
                 copy.write_row((account_id, 0))

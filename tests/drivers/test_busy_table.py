@@ -87,7 +87,6 @@ def test_portal_fetched_in_parts_that_reads_many_busy_pages_never_conflicts(star
         assert client.exchange_messages(messages)[-2] == (b"C", b"INSERT 0 1\0")
 
 
-@pytest.mark.xfail(strict=False, reason="a result above 64 MiB cannot be divided among several fetches")
 def test_very_large_result_that_is_fetched_in_parts_never_conflicts(start_cluster) -> None:
     cluster = start_cluster(instance_count=2)
     with run_transfers(cluster, 80), WireClient(cluster.connect()) as client:
@@ -97,6 +96,16 @@ def test_very_large_result_that_is_fetched_in_parts_never_conflicts(start_cluste
         messages += make_parse(UPDATE.format(0, 0)) + bind + make_execute() + make_message(b"S")
         last_response = client.exchange_messages(messages)[-2]
         assert last_response == (b"C", b"UPDATE 1\0")
+
+
+def test_very_large_result_that_is_fetched_after_a_later_write_never_conflicts(start_cluster) -> None:
+    cluster = start_cluster(instance_count=2)
+    with run_transfers(cluster, 80), WireClient(cluster.connect()) as client:
+        messages = make_parse("SELECT balance, repeat('x', 1000000) FROM wallets")
+        messages += make_bind([], "", "rows", 0)
+        messages += make_parse(UPDATE.format(0, 0)) + make_bind([], "", "", 0) + make_execute()
+        last_response = client.exchange_messages(messages + make_execute("rows") + make_message(b"S"))[-2]
+        assert last_response == (b"C", b"SELECT 80\0")
 
 
 @pytest.mark.xfail(strict=False, reason="a bulk write sends results above 64 MiB before its commit")

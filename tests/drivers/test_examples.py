@@ -4,6 +4,7 @@ HAProxy, PgBouncer and HikariCP.
 
 import contextlib
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -14,6 +15,7 @@ import pytest
 
 from drivers.clients import (
     JAVA_COMMAND, JDBC_DRIVER, check_balances_match_payments, create_payment_schema, get_client_environment,
+    run_client,
 )
 from drivers.proxies import EXAMPLES_DIRECTORY, run_proxies
 from harness import REPOSITORY_DIRECTORY, Cluster, wait_until
@@ -75,10 +77,35 @@ def test_python_example_leaves_a_paused_instance(
             client.kill()
 
 
+@pytest.mark.parametrize("language", ["python", "java"])
+def test_examples_reject_invalid_payments_without_a_change(shared_cluster: Cluster, language: str) -> None:
+    create_payment_schema(shared_cluster, account_count=2)
+    address = format_multi_host_address(shared_cluster)
+    command: list[object] = [sys.executable, EXAMPLES_DIRECTORY / "payment_client.py", address]
+    if language == "java":
+        command = [*JAVA_COMMAND, EXAMPLES_DIRECTORY / "PaymentClient.java", "jdbc:" + address]
+    expected_errors = {
+        "2 1 999 40": "account_id=999 does not exist",
+        "3 998 1 40": "account_id=998 does not exist",
+        "1 1 2 6": "payment_id=1 belongs to another payment",
+        "4 1 2 -5": "payments_amount_check",
+        "5 1 2": "expected PAYMENT_ID",
+        "6 1 2 4.50": "4.50",
+    }
+    lines = ["\ufeff1 1 2 5", *expected_errors, "", "1 1 2 5", "7 2 1 3"]
+    result = run_client(shared_cluster, *command, input_text="\r\n".join(lines), check=False)
+    assert (result.returncode, result.stdout) == (1, "paid 1\npaid 1\npaid 7\n"), result.stderr
+    for line_number, expected_error in enumerate(expected_errors.values(), 2):
+        assert re.search(f"rejected line {line_number}: .*{expected_error}", result.stderr)
+    assert check_balances_match_payments(shared_cluster, "a.1") == [1, 7]
+
+
 def test_examples_retry_transient_errors() -> None:
     with run_postgres() as (server,), server.connect() as connection:
         connection.execute((REPOSITORY_DIRECTORY / "workloads" / "schema.sql").read_bytes())
+        connection.execute((EXAMPLES_DIRECTORY / "post_payment.sql").read_bytes())
         connection.execute("""
+            INSERT INTO accounts VALUES (1, 0), (2, 0);
             CREATE SEQUENCE attempts;
             CREATE FUNCTION fail_attempt() RETURNS trigger LANGUAGE plpgsql AS $$
             DECLARE state text := (ARRAY['40001', '72000', '53200'])[nextval('attempts') % 4];

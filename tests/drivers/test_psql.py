@@ -46,10 +46,8 @@ def test_every_primary_instance_writes_and_every_standby_instance_reads(shared_c
 def test_standby_lists_tables_and_names_a_missing_catalog_relation(shared_cluster: Cluster) -> None:
     commands = ("-c", "CREATE TABLE psql_listed (id int PRIMARY KEY)", "-c", "SELECT last_commit_scn()")
     scn = run_client(shared_cluster, *PSQL, *commands).stdout.split()[-1]
-    script = rf"SELECT wait_for_scn({scn}); \d \dt+ \di \l \dn \du \df"
+    script = rf"SELECT wait_for_scn({scn}); \d \dt+ \di \l \dn \du \df \\ TABLE pg_statistic"
     result = run_client(shared_cluster, *PSQL, "--set=VERBOSITY=default", instance="b.1", input_text=script)
     assert result.stdout.count("public|psql_listed|table|") == 2
     assert "public|psql_listed_pkey|index|" in result.stdout
-    assert result.stderr.splitlines() == [
-        "ERROR:  the relation pg_catalog.pg_proc in a system catalog query is not supported"
-    ]
+    assert result.stderr.splitlines() == ["ERROR:  the relation pg_statistic is not supported"]

@@ -62,7 +62,7 @@ def write_bulk_redo(cluster: Cluster, size_mib: int, instance: str = "a.1") -> N
     # Incompressible, so that each row writes 1 MiB of redo.
     content = random.Random(16).randbytes(2**20)
     with cluster.connect(instance) as connection:
-        connection.execute("CREATE TABLE bulk (bulk_id bigint PRIMARY KEY, content bytea)")
+        connection.execute("CREATE TABLE IF NOT EXISTS bulk (bulk_id bigint PRIMARY KEY, content bytea)")
         for _ in range(size_mib):
             connection.execute("TRUNCATE bulk")
             connection.execute("INSERT INTO bulk VALUES (1, %b)", [content])

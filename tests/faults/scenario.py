@@ -15,6 +15,7 @@ from faults.pause_points import PausePoints
 from harness import Cluster, get_binary_path, wait_until
 from harness.bench import MAX_DURATION, BenchRun
 from harness.cluster import SITES, run_cluster
+from harness.etcd import EtcdMember
 from history.analysis import Expectations
 from history.bench_record import check_combined_history, read_bench_record
 from history.checks import format_violations
@@ -30,6 +31,22 @@ DEFAULT_LEDGER_COUNT = int(os.environ.get("REDOGUARD_TEST_LEDGERS", "1"))
 
 def get_pause_points(cluster_directory: Path) -> PausePoints:
     return PausePoints(cluster_directory.with_suffix(".pause-points"))
+
+
+def wait_for_etcd_leader(cluster: Cluster, site: str, timeout: float = 30.0) -> None:
+    member = EtcdMember(cluster, site)
+
+    def is_leader() -> bool:
+        status = member.post_request("/v3/maintenance/status", {})
+        return bool(status.get("leader") == status["header"]["member_id"])
+
+    wait_until(is_leader, f"the etcd leader on site {site}", timeout, ignored=(OSError,))
+
+
+def wait_for_writable_primary(cluster: Cluster, site: str) -> None:
+    """A primary admits sessions before its synchronous standby has caught up, and commits only afterwards."""
+    cluster.wait_for_primary(site)
+    wait_until(lambda: cluster.get_status()["accepts_commits"], f"accepts_commits on {site}")
 
 
 class Scenario:

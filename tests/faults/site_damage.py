@@ -9,7 +9,8 @@ import psycopg
 from faults.disk_images import flip_bit
 from harness import Cluster, wait_until
 
-SETTINGS = {"checkpoint_interval": "200ms", "automatic_failover": False}
+# These tests are about damage that stays, as it does when no other site can repair it.
+SETTINGS = {"checkpoint_interval": "200ms", "automatic_failover": False, "automatic_page_repair": False}
 # Incompressible, so that the files contain it.
 LARGE_VALUE = random.Random(7).randbytes(30000)
 VALUE_MARKER = LARGE_VALUE[15000:15016]

@@ -6,6 +6,7 @@ import signal
 import psycopg
 import pytest
 
+from faults.disk_images import write_bulk_redo
 from faults.pause_points import PausePoint, PausePoints
 from faults.test_values import (
     SEGMENT_ROW_COUNT,
@@ -22,9 +23,9 @@ from history.session import Session
 from operations.backups import Backup, commit_statement, start_command
 
 KILL_POINTS = {
-    "backup": [("before", "StoreBackupClaim"), ("after", "ReadPages")]
+    "backup": [("before", "StoreHold"), ("after", "ReadPages")]
     + [("after", "ReadSegment", count) for count in (1, 5)]
-    + [("after", "ReadFrames"), ("before", "RemoveBackupClaim")],
+    + [("after", "ReadFrames"), ("before", "ReleaseHold")],
     "restore": [("after", name) for name in ("UpdateSiteRecord", "ResetStreams", "WritePages")]
     + [("after", name) for name in ("WriteSegment", "OpenStream", "AppendFrames")]
     + [("after", "UpdateSiteRecord", count) for count in (2, 3)],
@@ -63,7 +64,7 @@ def record_read(scenario, site):
 
 
 def wait_for_checkpoint(cluster, site):
-    scn = cluster.get_status()["sites"]["a"]["watermark_scn"]
+    scn = wait_until(lambda: cluster.get_status()["sites"]["a"]["watermark_scn"], "watermark_scn of a")
     wait_until(lambda: get_site_metric(cluster, site, "applier_checkpoint_scn") > scn, "a checkpoint")
 
 
@@ -119,6 +120,11 @@ def test_relocated_values_survive_increments_and_expiry(start_scenario):
         relocation_read = record_read(scenario, "a")
         scenario.run_dev("kill", "a.storage")
         failover_read = record_read(scenario, "b")
+        # No site deletes a value until the redo that a lacks exceeds redo_retention plus one segment.
+        # The load alone needs over a minute for that, and longer on a slow machine.
+        for _ in range(6):
+            write_bulk_redo(cluster, SEGMENT_SIZE // 2**20, "b.1")
+            backup.wait_for_scn(record_read(scenario, "b").scn)
         marker = make_content(4 * SEGMENT_ROW_COUNT + 1)[1000:1032]
         wait_until(
             lambda: not any(marker in file.read_bytes() for file in list_redo_files(cluster, "c")),
@@ -214,6 +220,8 @@ def test_gap_is_reported_and_starts_a_new_series(start_cluster):
     backup = Backup(cluster)
     with backup.follow_redo():
         wait_until(lambda: cluster.get_status()["backups"], "the claim")
+        archived_scn = commit_statement(cluster, "CREATE TABLE invoices (id integer PRIMARY KEY)")
+        backup.wait_for_scn(archived_scn)
     gap_scn = commit_statement(cluster, "CREATE TABLE receipts (id integer PRIMARY KEY)")
     row_ids = range(6 * SEGMENT_ROW_COUNT)
     fill_table(cluster, "documents", row_ids)
@@ -233,6 +241,9 @@ def test_gap_is_reported_and_starts_a_new_series(start_cluster):
         cluster.run_command("restore", backup.directory, "--to-scn", gap_scn)
     with pytest.raises(RuntimeError, match="starts in a gap"):
         backup.dump_redo("--from-scn", gap_scn)
+    assert backup.dump_redo("--to-scn", archived_scn)[-1]["scn"] == archived_scn
+    with pytest.raises(RuntimeError, match="a gap follows"):
+        backup.dump_redo("--to-scn", gap_scn)
     backup.run_command("--release")
     assert not cluster.get_status()["backups"]
     with backup.restore_copy("--to-scn", backup.get_listing()["series"][1]["last_scn"]) as copy:

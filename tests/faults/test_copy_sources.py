@@ -3,13 +3,12 @@
 import contextlib
 import os
 import signal
-import subprocess
 import time
 
 import psycopg
 
 from faults.disk_images import flip_bit, write_bulk_redo
-from faults.pause_points import PausePoint, PausePoints
+from faults.pause_points import PausePoint, pause_command
 from faults.site_damage import (
     SETTINGS,
     create_marker_table,
@@ -23,24 +22,7 @@ from faults.site_damage import (
 )
 from faults.test_disks import MARKER, get_reasons, insert_marker, read_marker
 from faults.test_exports import promote_c, promote_c_and_restart_a
-from harness import get_binary_path, wait_until
-from harness.program import get_clean_environment
-
-
-@contextlib.contextmanager
-def pause_command(cluster, site, point, *arguments):
-    """Yields the command's process once it has stopped at `point`, and kills it afterwards."""
-    pause_points = PausePoints(cluster.directory / "command-pause-points")
-    pause_points.enable_point(site, point)
-    environment = get_clean_environment() | cluster.environment | pause_points.environment
-    command = [get_binary_path().with_name("redoguard_faulty"), *arguments]
-    with subprocess.Popen(command, env=environment) as process:
-        try:
-            pause_points.wait_for_pause(site, point)
-            os.waitid(os.P_PID, process.pid, os.WSTOPPED)
-            yield process
-        finally:
-            process.kill()
+from harness import wait_until
 
 
 def get_site_status(cluster, site):

@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 from faults.disk_images import flip_bit, restore_bit, restore_image, save_image
+from faults.scenario import wait_for_etcd_leader
 from harness import wait_until
 
 FREQUENT_CHECKPOINTS = {"checkpoint_interval": "500ms"}
@@ -171,7 +172,7 @@ def test_15_flipped_bit_in_acknowledged_redo_is_named_and_not_replayed_until_rep
 
 
 def test_15_lost_page_write_is_named_and_stops_apply(start_scenario):
-    scenario = start_scenario(settings=FREQUENT_CHECKPOINTS)
+    scenario = start_scenario(settings={"automatic_page_repair": False, **FREQUENT_CHECKPOINTS})
     scenario.expectations.allowed_sqlstates = {"XX001"}
     insert_marker(scenario)
     scenario.suspend_load()
@@ -206,7 +207,7 @@ def test_15_lost_page_write_is_named_and_stops_apply(start_scenario):
 
 
 def test_15_write_to_a_damaged_page_names_the_damage(start_scenario):
-    scenario = start_scenario(settings=FREQUENT_CHECKPOINTS)
+    scenario = start_scenario(settings={"automatic_page_repair": False, **FREQUENT_CHECKPOINTS})
     insert_marker(scenario)
     directory = scenario.cluster.directory / "a.storage"
     # The marker's page is written, and the checkpoint passes its redo.
@@ -229,6 +230,8 @@ def test_15_write_to_a_damaged_page_names_the_damage(start_scenario):
 @pytest.mark.slow
 def test_16_absent_standby_is_sacrificed_past_retention(start_scenario):
     scenario = start_scenario(rate=1000, settings={"redo_retention": "64MiB", **FREQUENT_CHECKPOINTS})
+    # A slow start can leave the leader on site c, whose loss would then pause commits for an election.
+    wait_for_etcd_leader(scenario.cluster, "b", timeout=120)
     scenario.run_dev("kill", "c")
     kill_time = time.monotonic()
     # Incompressible, so that each row writes 1 MiB of redo.

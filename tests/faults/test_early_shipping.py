@@ -51,7 +51,7 @@ def test_15_promoted_standby_reveals_no_unflushed_commit(start_scenario):
         start_time = time.monotonic()
         connection.pgconn.send_query(b"INSERT INTO unflushed_rows VALUES ('single copy')")
         scenario.resume_load()
-        dump_arguments = ("redo", "dump", "--site", "b")
+        dump_arguments = ("redo", "dump", "--site", "b", "--include-void")
         wait_until(lambda: "single copy" in cluster.run_command(*dump_arguments).stdout, "the INSERT on b")
         scenario.cut_power("a")
         connection.close()

@@ -41,9 +41,9 @@ def test_old_member_forms_no_majority_with_an_outdated_one(start_scenario, old_p
     scenario.check_recovery()
 
 
-def start_failing_etcd(scenario, member):
+def start_failing_etcd(scenario, member, program_directory):
     """The program passes the launcher's checks and exits when it should serve."""
-    program = scenario.cluster.directory / "etcd"
+    program = program_directory / "etcd"
     real_etcd = shutil.which("etcd")
     program.write_text(
         f'#!/bin/sh\ncase "$*" in *--version) exec {real_etcd} "$@";; esac\necho injected failure\nexit 1\n'
@@ -57,20 +57,20 @@ def start_failing_etcd(scenario, member):
 
 
 @pytest.mark.parametrize("fault", ["crash", "reboot-and-failed-start"])
-def test_standby_takes_over_when_the_primary_is_lost_during_a_member_restart(start_scenario, fault):
+def test_standby_takes_over_when_the_primary_is_lost_during_a_member_restart(start_scenario, tmp_path, fault):
     scenario = start_scenario(instance_count=1)
     member = EtcdMember(scenario.cluster, "c")
     if fault == "crash":
         scenario.run_dev("kill", "c.etcd")
     else:
         member.cut_power()
-        start_failing_etcd(scenario, member)
+        start_failing_etcd(scenario, member, tmp_path)
     scenario.run_dev("destroy", "a")
     member.start_process()
     scenario.check_promises("b", "c")
 
 
-def test_a_failed_first_start_can_be_repeated(start_scenario):
+def test_a_failed_first_start_can_be_repeated(start_scenario, tmp_path):
     scenario = start_scenario(instance_count=1)
     for site in "abc":
         scenario.run_dev("destroy", f"{site}.etcd")
@@ -78,7 +78,7 @@ def test_a_failed_first_start_can_be_repeated(start_scenario):
         scenario.run_command("etcd", "--site", site, "--bootstrap")
     scenario.run_dev("start", "a.etcd")
     member = EtcdMember(scenario.cluster, "b")
-    start_failing_etcd(scenario, member)
+    start_failing_etcd(scenario, member, tmp_path)
     member.start_process()
     member.write_marker()
     assert EtcdMember(scenario.cluster, "a").has_marker()

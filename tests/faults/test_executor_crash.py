@@ -1,4 +1,4 @@
-"""A program that causes the death of each instance that runs it."""
+"""The death of the instance that runs a forwarded program."""
 
 import os
 import signal
@@ -57,3 +57,40 @@ def test_program_that_crashes_its_executor_reaches_no_other_instance(start_clust
         wait_until(enforce_memory_limits, "the end of the UPDATE", interval=0.005)
     assert len(killed_instances) == 1, f"{origin=} {killed_instances=} error={update.exception()!r}"
     assert isinstance(update.exception(), psycopg.errors.CannotConnectNow)
+
+
+def test_long_program_is_refused_after_the_redo_of_its_executor_was_recycled(start_cluster):
+    cluster = start_cluster(
+        instance_count=2, settings={"checkpoint_interval": "500ms", "redo_retention": "64MiB"}
+    )
+    with (
+        ThreadPoolExecutor(1) as thread_pool,
+        cluster.connect("a.1") as bulk_connection,
+        cluster.connect("a.2") as connection,
+    ):
+        bulk_connection.execute("CREATE TABLE documents (content bytea)")
+        bulk_connection.execute("CREATE TABLE accounts (id int PRIMARY KEY, balance bigint DEFAULT 0)")
+        with bulk_connection.cursor().copy("COPY accounts (id) FROM STDIN") as copy:
+            copy.write("".join(f"{account_id}\n" for account_id in range(100_000)))
+        # The row lock makes a.1 the executor of the COMMIT. The UPDATE would take many minutes.
+        connection.execute("BEGIN")
+        connection.execute("SELECT 1 FROM accounts WHERE id = 0 FOR UPDATE")
+        initial_count = cluster.read_metric("a.2", "writer_forwarded_total")
+        update = thread_pool.submit(
+            connection.execute,
+            "UPDATE accounts SET balance = 1 WHERE length(upper(repeat(id::text, 999999))) = 0; COMMIT",
+        )
+        try:
+            wait_until(
+                lambda: cluster.read_metric("a.2", "writer_forwarded_total") > initial_count, "the forwarding"
+            )
+            ((scn,),) = bulk_connection.execute("SELECT current_scn()")
+            for _ in range(140):
+                bulk_connection.execute("INSERT INTO documents VALUES (%b)", [os.urandom(MEBIBYTE)])
+            arguments = ["redo", "dump", "--from-scn", scn, "--limit", 0]
+            wait_until(
+                lambda: "recycled" in cluster.run_command(*arguments, check=False).stderr, "recycled redo"
+            )
+        finally:
+            cluster.run_dev("kill", "a.1")
+        assert isinstance(update.exception(), psycopg.errors.CannotConnectNow)

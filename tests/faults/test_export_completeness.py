@@ -6,7 +6,7 @@ import json
 import psycopg
 
 from faults.disk_images import write_bulk_redo
-from faults.pause_points import PausePoint
+from faults.pause_points import PausePoint, pause_command
 from faults.site_damage import (
     LARGE_VALUE,
     SETTINGS,
@@ -18,7 +18,7 @@ from faults.site_damage import (
     wait_for_checkpoints,
     wait_for_stored_mismatch,
 )
-from faults.test_copy_sources import assert_refusal, commit_dropped_tail, get_site_status, pause_command
+from faults.test_copy_sources import assert_refusal, commit_dropped_tail, get_site_status
 from faults.test_exports import promote_c, promote_c_and_restart_a, start_cluster_with_partly_shipped_commit
 from harness import wait_until
 
@@ -151,7 +151,7 @@ def test_seed_of_a_closed_standby_exports_the_commit_that_the_primary_lost(start
     cluster = start_cluster(instance_count=1, settings=SETTINGS)
     lose_inserted_row(cluster, "a")
     cluster.wait_for_primary("a")
-    with contextlib.suppress(psycopg.OperationalError):
+    with contextlib.suppress(psycopg.errors.TransactionResolutionUnknown):
         run_statement(cluster, "a", "INSERT INTO notes VALUES (3, 'later row')")
     wait_for_stored_mismatch(cluster, "c")
     cluster.run_dev("kill", "c.1")

@@ -30,10 +30,14 @@ def start_cluster_with_recycled_tables(start_cluster):
     for name in ("truncated_table", "dropped_table"):
         run_statement(cluster, "a", f"CREATE TABLE {name} (row_id int PRIMARY KEY, content bytea)")
     write_bulk_redo(cluster, 70)
-    wait_until(
-        lambda: "dropped_table" not in cluster.run_command("redo", "dump", "--limit", 2).stdout,
-        "recycled redo",
-    )
+
+    def has_recycled_definitions():
+        result = cluster.run_command("redo", "dump", "--limit", 2, check=False)
+        # The awaited recycling can overtake a running dump.
+        assert result.returncode == 0 or "redo was recycled" in result.stderr, result.stderr
+        return result.returncode == 0 and "dropped_table" not in result.stdout
+
+    wait_until(has_recycled_definitions, "recycled redo")
     cluster.run_dev("kill", "c.1")
     for name in ("truncated_table", "dropped_table"):
         run_statement(cluster, "a", f"INSERT INTO {name} VALUES (1, %b)", LARGE_VALUE)
@@ -99,7 +103,7 @@ def test_dump_omits_a_void_value_that_the_site_never_received(start_cluster):
     insert_large_value(cluster)
     wait_until(lambda: "documents" in cluster.run_command("redo", "dump", "--site", "c").stdout, "the table")
     cluster.run_dev("link", "a.2", "c", "--cut")
-    # The value is in the thread of a.2, and the record in that of a.1, which holds the reservation.
+    # The value is in the thread of a.2, and the record in that of a.1, which holds the row lock.
     with cluster.connect("a.2") as connection, connection.transaction():
         connection.execute("SELECT 1 FROM documents FOR UPDATE")
         connection.execute("INSERT INTO documents VALUES (%b)", [LARGE_VALUE])

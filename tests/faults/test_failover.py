@@ -4,13 +4,12 @@ import itertools
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import psycopg
 import pytest
 
 from faults.pause_points import PausePoint
-from harness import wait_until
+from faults.wall_clock import WallClock
 from history.model import UNKNOWN
 from history.workload import encode_payment_id
 
@@ -306,48 +305,35 @@ def test_20_etcd_leader_dies_with_the_primary(start_scenario):
     scenario.check_promises("b", "c")
 
 
-def test_20_commits_resume_after_etcd_regains_its_quorum(scenario):
+def test_20_commits_continue_while_etcd_has_no_quorum(scenario):
     scenario.run_dev("kill", "b.etcd")
     scenario.run_dev("kill", "c.etcd")
+    outage_time = time.monotonic()
     scenario.keep_fault()
+    scenario.wait_for_commits("a")
+    assert scenario.get_write_sqlstates("a", since=outage_time) <= {"40001"}
+    # Without the standby's grants, nothing excludes a promotion any more.
+    scenario.run_dev("link", "a", "b", "--cut")
+    scenario.keep_fault(1)
     expiry_time = time.monotonic()
     scenario.keep_fault(1)
     assert not scenario.get_acknowledged("a", "b", "c", since=expiry_time)
+    reads = scenario.history.reads
+    assert not [read for read in reads if read.instance.startswith("a") and read.start_time > expiry_time]
+    scenario.run_dev("link", "a", "b", "--reset")
+    scenario.wait_for_commits("a")
     scenario.run_dev("start", "b.etcd")
     scenario.run_dev("start", "c.etcd")
-    scenario.wait_for_commits(scenario.wait_for_primary())
     scenario.check_recovery()
+    assert scenario.expectations.promotion_count == 0
 
 
 def test_20_wall_clock_jumps_change_no_role_and_no_order(start_scenario, output_directory):
-    """libfaketime moves the wall clock of every process together, except etcd, which does not use
-    libc for it.
-    """
-    offset_file = output_directory / "clock-offset"
-
-    def set_clock_offset(offset):
-        offset_file.with_suffix(".new").write_text(offset)
-        offset_file.with_suffix(".new").rename(offset_file)
-
-    set_clock_offset("+0")
-    scenario = start_scenario(
-        environment={
-            "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
-            "FAKETIME_TIMESTAMP_FILE": str(offset_file),
-            "FAKETIME_CACHE_DURATION": "1",
-            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        }
-    )
+    clock = WallClock(output_directory)
+    scenario = start_scenario(environment=clock.environment)
     # Certificates are valid from the start of the test, so the clock never goes back beyond it.
     for offset_hours in (48, 1, 24, 0):
-        set_clock_offset(f"+{offset_hours}h")
-
-        def has_clock_jumped():
-            with scenario.cluster.connect("a.1") as connection:
-                server_time = connection.execute("SELECT now()").fetchone()[0].timestamp()
-            return round((server_time - time.time()) / 3600) == offset_hours
-
-        wait_until(has_clock_jumped, "the clock jump")
+        clock.set_offset(scenario.cluster, offset_hours)
         scenario.keep_fault(2)
         scenario.wait_for_commits("a")
         scenario.wait_for_current_reads("b", "c")

@@ -5,10 +5,11 @@ import concurrent.futures
 import psycopg
 import pytest
 
+from faults.scenario import wait_for_writable_primary
 from harness import wait_until
 
-# A build takes about 500 transactions.
-ROW_COUNT = 200_000
+# A build takes about 50 round trips, each with four batches.
+ROW_COUNT = 800_000
 CREATE_INDEX = "CREATE UNIQUE INDEX IF NOT EXISTS by_reference ON transfers (reference)"
 
 
@@ -39,10 +40,9 @@ def test_interrupted_index_build_leaves_nothing_and_can_be_repeated(scenario):
     with cluster.connect("a.2") as connection, concurrent.futures.ThreadPoolExecutor(1) as executor:
         connection.execute("CREATE INDEX ON payments (debtor_id, created_at DESC)")
         connection.execute("CREATE TABLE transfers (id integer PRIMARY KEY, reference integer)")
-        with connection.cursor().copy("COPY transfers FROM STDIN") as copy:
-            copy.write("".join(f"{number}\t{number}\n" for number in range(ROW_COUNT)))
-        # Each transaction of a build waits for this link, so a build outlasts the steps that interrupt it.
-        scenario.run_dev("link", "a", "b", "--rtt", "40ms")
+        connection.execute(f"INSERT INTO transfers SELECT n, n FROM generate_series(0, {ROW_COUNT - 1}) n")
+        # Each round trip of a build waits for this link, so a build outlasts the steps that interrupt it.
+        scenario.run_dev("link", "a", "b", "--rtt", "100ms")
 
         build = start_build(cluster, executor, connection)
         connection.cancel()
@@ -61,15 +61,15 @@ def test_interrupted_index_build_leaves_nothing_and_can_be_repeated(scenario):
         with pytest.raises(psycopg.OperationalError):
             build.result()
 
-    cluster.wait_for_primary("b")
+    wait_for_writable_primary(cluster, "b")
     scenario.run_dev("link", "a", "b", "--rtt", "2ms")
     assert look_up_references(cluster, "b.1") == [0, 1, ROW_COUNT - 1]
     scenario.run_dev("start", "a")
     assert scenario.recover_sites() == "b"
     with cluster.connect("b.2") as connection:
         connection.execute("INSERT INTO transfers VALUES (-2, -2)")
-        connection.execute("DELETE FROM transfers WHERE id BETWEEN 5000 AND %s", [ROW_COUNT - 2])
-        # This waits until the collector has aborted the build of the lost session.
+        connection.execute("DELETE FROM transfers WHERE id BETWEEN 5000 AND 200000")
+        # This resumes the build of the lost session, unless the collector has aborted it.
         connection.execute(CREATE_INDEX)
         with pytest.raises(psycopg.errors.UniqueViolation):
             connection.execute("INSERT INTO transfers VALUES (-3, %s)", [ROW_COUNT - 1])

@@ -1,4 +1,4 @@
-"""Read-then-write transactions, with and without row reservations, through the faults of the primary."""
+"""Read-then-write transactions, with and without row locks, through the faults of the primary."""
 
 import concurrent.futures
 import contextlib
@@ -63,7 +63,7 @@ class CounterClients:
 
 
 def inject_faults(scenario, clients):
-    # Instance 1 keeps the reservations.
+    # Instance 1 keeps the row locks.
     for fault, recovery in (("kill", "start"), ("pause", "resume")):
         clients.wait_for_commits()
         scenario.run_dev(fault, "a.1")

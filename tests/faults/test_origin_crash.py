@@ -29,12 +29,19 @@ def test_program_of_a_dead_origin_does_not_overwrite_a_later_commit(start_cluste
         run_forwarded_batch("planned")
         # The membership without a.2 reaches a.1 late.
         cluster.run_dev("link", "a.storage", "a.1", "--one-way", "--rtt", "160ms")
-        # The reservation keeps the batch waiting on a.1 until this transaction has committed.
+        # The row lock keeps the batch waiting on a.1 until this transaction has committed.
         connection.execute("BEGIN; SELECT id FROM jobs WHERE id = 1 FOR UPDATE")
         batch = thread_pool.submit(run_forwarded_batch, "first")
         time.sleep(0.01)
         os.kill(origin_pid, signal.SIGKILL)
         batch.result()
-        connection.execute(update % "'second'" + "; COMMIT")
+        try:
+            connection.execute(update % "'second'" + "; COMMIT")
+        except psycopg.errors.SerializationFailure:
+            # The commit has waited for the new membership, which ends the lock.
+            connection.rollback()  # If the UPDATE has failed, the block is still open.
+            # That membership also cancels the batch. The repeated UPDATE would hide a batch that has run.
+            assert connection.execute("SELECT trim(state) FROM jobs").fetchall() == [("planned",)]
+            connection.execute(update % "'second'")
         cluster.run_dev("link", "a.storage", "a.1", "--reset")
         assert connection.execute("SELECT state FROM jobs").fetchall() == [("second",)]

@@ -3,12 +3,14 @@
 import contextlib
 import re
 import signal
+import time
 
 import psycopg
 import pytest
 
 from faults.disk_images import write_bulk_redo
-from faults.pause_points import PausePoint
+from faults.pause_points import PausePoint, pause_command
+from faults.scenario import wait_for_writable_primary
 from faults.site_damage import (
     SETTINGS,
     create_marker_table,
@@ -20,7 +22,7 @@ from faults.site_damage import (
     wait_for_checkpoints,
     wait_for_stored_mismatch,
 )
-from faults.test_copy_sources import commit_dropped_tail, get_site_status, pause_command
+from faults.test_copy_sources import commit_dropped_tail, get_site_status
 from faults.test_exports import promote_c_and_restart_a
 from harness import get_binary_path, wait_until
 from operations.backups import Backup, commit_statement
@@ -60,7 +62,7 @@ def test_drop_table_succeeds_with_a_damaged_allocation_page(start_cluster, damag
             file.seek((root_page_id + 1) * PAGE_SIZE + PAGE_SIZE // 2)
             file.write(b"\xff")
     cluster.run_dev("start", "a.1")
-    cluster.wait_for_primary("a")
+    wait_for_writable_primary(cluster, "a")
     with wait_until(lambda: cluster.connect("a.1"), "a session", ignored=(psycopg.Error,)) as connection:
         for statement in statements:
             connection.execute(statement)
@@ -70,7 +72,8 @@ def test_drop_table_succeeds_with_a_damaged_allocation_page(start_cluster, damag
     cluster.run_command("verify")
 
 
-def test_backup_copies_no_outdated_page_from_a_site_without_an_applier(start_cluster):
+@pytest.mark.parametrize("lag_seconds", [0, 6])
+def test_backup_copies_no_outdated_page_from_a_site_without_an_applier(start_cluster, lag_seconds):
     cluster = start_cluster(instance_count=1, settings=SETTINGS)
     backup = Backup(cluster)
     # Unrelated damage ranks the sites that have an applier below c.
@@ -83,6 +86,8 @@ def test_backup_copies_no_outdated_page_from_a_site_without_an_applier(start_clu
     cluster.run_dev("kill", "c.1")
     run_statement(cluster, "a", "INSERT INTO notes VALUES (3, 'later row')")
     wait_for_checkpoints(cluster, "a", "ab")
+    # With a lag of 5 s, the base backup first gets the checkpoint of a damaged site, which c never reaches.
+    time.sleep(lag_seconds)
     cluster.log_event(backup.run_command().stderr)
     cluster.run_dev("down")
     scn = backup.get_listing()["series"][-1]["last_scn"]
@@ -280,12 +285,12 @@ def test_seed_keeps_its_target_if_the_primary_has_a_page_mismatch(start_cluster)
 def test_seed_exports_the_recycled_row_that_the_primary_lost(start_cluster):
     cluster = start_cluster(instance_count=1, settings=SETTINGS | {"redo_retention": "64MiB"})
     lose_inserted_row(cluster, "a")
-    cluster.wait_for_primary("a")
+    wait_for_writable_primary(cluster, "a")
     ((scn,),) = run_statement(cluster, "a", "SELECT current_scn()")
     write_bulk_redo(cluster, 70)
     arguments = ["redo", "dump", "--site", "c", "--from-scn", scn, "--limit", 0]
     wait_until(lambda: "recycled" in cluster.run_command(*arguments, check=False).stderr, "recycled redo")
-    with contextlib.suppress(psycopg.OperationalError):
+    with contextlib.suppress(psycopg.errors.TransactionResolutionUnknown):
         run_statement(cluster, "a", "INSERT INTO notes VALUES (3, 'later row')")
     wait_for_stored_mismatch(cluster, "c")
     arguments = ["seed", "c", "--discard-data", "--export", cluster.directory / "lost.jsonl"]

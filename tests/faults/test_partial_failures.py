@@ -5,10 +5,12 @@ import http.client
 import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import psycopg
 import pytest
 
+from faults.scenario import get_pause_points, run_faulty_cluster
 from harness import wait_until
 
 # kMaxRecoveryTime in src/common/protocol/failure_timing.h, which the simulator enforces, plus the same
@@ -112,14 +114,30 @@ def test_stalled_snapshot_loop_fails_the_health_check_and_max_standby_lag(start_
     wait_until(lambda: get_health_code(scenario, "b.1") == 200, "b.1 to be healthy")
 
 
-@pytest.mark.xfail(strict=False, reason="the snapshot loop runs the timeouts of its own requests")
-def test_read_fails_while_the_snapshot_loop_is_stalled(start_scenario):
-    scenario = start_scenario(instance_count=1, settings={"automatic_failover": False})
-    with scenario.cluster.connect("b.1") as connection, stall_loop(scenario, "b.1", "snapshot"):
-        wait_until(lambda: get_health_code(scenario, "b.1") == 503, "b.1 to be unhealthy")
-        connection.execute("SET statement_timeout = '12s'")
-        with pytest.raises(psycopg.errors.CannotConnectNow):
-            connection.execute("SELECT current_scn()")
+def test_read_fails_while_the_snapshot_loop_is_stalled(output_directory):
+    """Has no load, whose registered snapshots a new transaction could share without that loop."""
+    directory = output_directory / "cluster"
+    with run_faulty_cluster(directory, instance_count=1, settings={"automatic_failover": False}) as cluster:
+        with cluster.connect("a.1") as writer, cluster.connect("b.1") as old, cluster.connect("b.1") as new:
+
+            def commit_and_wait(statement):
+                writer.execute(statement)
+                new.execute("SELECT wait_for_scn(%s)", writer.execute("SELECT current_scn()").fetchone())
+
+            commit_and_wait("CREATE TABLE notes (note_id int PRIMARY KEY)")
+            old.execute("BEGIN READ ONLY; SELECT current_scn()")
+            commit_and_wait("INSERT INTO notes VALUES (1)")
+            scenario = SimpleNamespace(cluster=cluster, pause_points=get_pause_points(directory))
+            with stall_loop(scenario, "b.1", "snapshot"):
+                # The first query waits until the stall has begun. The others need a snapshot and a page.
+                for connection, query, timeout in (
+                    (new, f"SELECT wait_for_scn({2**62})", "30s"),
+                    (new, "SELECT current_scn()", "12s"),
+                    (old, "SELECT * FROM notes", "12s"),
+                ):
+                    connection.execute(f"SET statement_timeout = '{timeout}'")
+                    with pytest.raises(psycopg.errors.CannotConnectNow, match="snapshot thread"):
+                        connection.execute(query)
 
 
 def test_standby_takes_over_soon_after_the_only_instance_stalls(start_scenario):

@@ -5,7 +5,6 @@ import os
 import time
 
 import psycopg
-import pytest
 
 from harness import wait_until
 
@@ -39,7 +38,6 @@ def update_notes(cluster, instance):
         return writer.execute("SELECT current_scn()").fetchone()[0]
 
 
-@pytest.mark.xfail(strict=False, reason="a successor learns snapshots only from running instances")
 def test_snapshot_of_the_applier_survives_its_pause(start_cluster):
     cluster = start_cluster(instance_count=2, cache_size="16MiB")
     applier = wait_until(lambda: cluster.get_status()["sites"]["b"]["receiver"], "a receiver on b")

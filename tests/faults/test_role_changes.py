@@ -80,6 +80,7 @@ def test_17_separately_promoted_clone_is_refused(start_scenario):
         wait_until(
             lambda: cluster.run_command("failover", *arguments), "the promotion", ignored=(RuntimeError,)
         )
+        cluster.wait_for_primary("c")
         create_foreign_table(cluster, "c.1")
         cluster.run_dev("down")
         save_image(cluster, "c.storage", "clone")

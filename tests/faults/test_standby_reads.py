@@ -62,7 +62,7 @@ def scan_table(cluster, instance, stop_event, outcomes):
                 last_generation = outcomes[instance, "generation"] = row[2]
 
 
-@pytest.mark.slow
+@pytest.mark.exclusive
 def test_19_long_scans_are_right_or_too_old_and_do_not_block_apply(start_scenario):
     scenario = start_scenario(cache_size="8MiB", bench_instances=["a.1", "a.2", "a.3", "b.1", "c.1"])
     scenario.recorder.idle_instances = {"a.4"}

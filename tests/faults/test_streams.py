@@ -67,7 +67,7 @@ def test_01_late_link_is_routed_around(scenario):
         since = time.monotonic()
         scenario.keep_fault(duration)
         assert scenario.get_write_sqlstates("a", since=since) <= {"40001"}
-        # An assistant whose thread waits for a core is replaced. LateLinkTest checks that it otherwise stays.
+        # A relay instance whose thread waits for a core is replaced. LateLinkTest checks the other case.
         assert scenario.get_shipper("b", 4) in {1, 2, 3}
         scenario.wait_for_current_reads("b")
     for name, size in get_resident_sizes(scenario).items():

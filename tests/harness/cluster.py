@@ -35,7 +35,7 @@ class Cluster:
             name, separator, value = word.partition("=")
             if separator:
                 self.environment[name] = value
-        for site in SITES:
+        for site in (*SITES, "d") if "SITE_D" in self.environment else SITES:
             for endpoint in parse_endpoints(site, self.environment[f"SITE_{site.upper()}"]):
                 self.endpoints[endpoint.name] = endpoint
 

@@ -9,7 +9,7 @@ from typing import IO, Iterator
 from harness.waiting import wait_until
 
 BLOCK_SIZE = 64
-# Each of 8 jobs can hold a shared cluster, PostgreSQL and two clusters.
+# A job holds up to four blocks: a shared cluster, PostgreSQL and two clusters. So 13 jobs cannot deadlock.
 BLOCK_COUNT = 40
 
 

@@ -32,6 +32,12 @@ def commit_statement(cluster: Cluster, statement: str, instance: str = "a.1") ->
         return int(connection.execute("SELECT last_commit_scn()").fetchall()[0][0])
 
 
+def is_cluster_reachable(deployment: Deployment) -> bool:
+    status = deployment.get_status()
+    roles = {site["role"] for site in status["sites"].values()}
+    return bool(status["etcd_majority"]) and "unreachable" not in roles
+
+
 class Backup:
     """A backup directory of `cluster`."""
 
@@ -71,7 +77,10 @@ class Backup:
         directory = Path(tempfile.mkdtemp(prefix="copy-", dir=self.directory.parent))
         with contextlib.ExitStack() as stack:
             stack.callback(shutil.rmtree, directory / "127.0.0.1", ignore_errors=True)
-            yield Deployment(stack, directory, instance_counts or {"a": 1}, creates_database=False)
+            target = Deployment(stack, directory, instance_counts or {"a": 1}, creates_database=False)
+            # Otherwise the startup would count towards the --timeout of a restore.
+            wait_until(lambda: is_cluster_reachable(target), "etcd and storage of the target", interval=0.1)
+            yield target
 
     @contextlib.contextmanager
     def restore_copy(self, *arguments: object) -> Iterator[Deployment]:

@@ -35,6 +35,7 @@ class Deployment:
         host: str = "127.0.0.1",
         creates_database: bool = True,
         process_hosts: Mapping[str, str] | None = None,
+        settings: Sequence[str] = (),
     ) -> None:
         self.stack = stack
         self.directory = directory
@@ -43,6 +44,8 @@ class Deployment:
         self.base_port = stack.enter_context(reserve_ports())
         self.config_file = directory / "redoguard.toml"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.settings = list(settings)
+        self.binaries: dict[str, Path] = collections.defaultdict(get_binary_path)  # By site.
         self.write_config()
         (password,) = re.findall(r"password: (\w+)", self.run_command("init", "--credentials-only"))
         self.credentials = {"PGUSER": "redoguard", "PGPASSWORD": password, "PGDATABASE": "redoguard"}
@@ -81,7 +84,7 @@ class Deployment:
 
     def write_config(self) -> None:
         """Describes `instance_counts` and `hosts`. A running process keeps the file that it has read."""
-        lines = ['initial_primary = "a"', 'cache_size = "64MiB"', 'redo_retention = "256MiB"']
+        lines = ['initial_primary = "a"', 'cache_size = "64MiB"', 'redo_retention = "256MiB"', *self.settings]
         if len(self.instance_counts) > 1:
             lines.append('initial_synchronous_standby = "b"')
         for site in self.instance_counts:
@@ -102,7 +105,7 @@ class Deployment:
         for name in names:
             site, kind = name.split(".")
             arguments = ["instance", "--id", kind] if kind.isdigit() else [kind]
-            command = [str(get_binary_path()), *arguments, "--site", site, "--config", str(self.config_file)]
+            command = [str(self.binaries[site]), *arguments, "--site", site, f"--config={self.config_file}"]
             with (self.directory / f"{name}.log").open("a") as log:
                 process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
             self.processes[name] = process

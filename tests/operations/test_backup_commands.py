@@ -37,9 +37,13 @@ def assert_refused(result, expected_text):
     assert result.returncode == 1 and expected_text in result.stderr, result.stderr
 
 
-def run_runbook(backup, since_time):
+def run_runbook(backup, since_time, operation="drop"):
     text = (REPOSITORY_DIRECTORY / "docs" / "backup.md").read_text()
-    script = "".join(re.findall(r"^```sh\n(.*?)^```", text, flags=re.MULTILINE | re.DOTALL))
+    text = text.split("\n## Recovering a table\n")[1].split("\n## ")[0]
+    blocks = re.findall(r"^```sh\n(.*?)^```", text, flags=re.MULTILINE | re.DOTALL)
+    other_case_marker = "undo.sql" if operation == "drop" else "payments.tsv"
+    script = "".join(block for block in blocks if other_case_marker not in block)
+    script = script.replace('"operation":"drop"', f'"operation":"{operation}"')
     environment = get_clean_environment() | backup.cluster.environment
     environment["PATH"] = f"{get_binary_path().parent}:{environment['PATH']}"
     environment |= {"BACKUP": str(backup.directory), "SINCE": since_time}
@@ -73,6 +77,21 @@ def test_runbook_recovers_a_dropped_table(backup):
     cluster.run_dev("down")
     assert backup.query_copy(QUERY, "--to-scn", update["scn"] - 1) == ROWS
     assert backup.query_copy(QUERY, "--to-time", update["time"]) == expected_rows
+
+
+def test_runbook_undoes_an_update_and_a_delete_and_keeps_later_payments(backup):
+    cluster = backup.cluster
+    with backup.follow_redo():
+        mistake_scn = commit_statement(
+            cluster,
+            "UPDATE payments SET amount = 1 WHERE id < 10; UPDATE payments SET amount = -3 WHERE id < 15;"
+            "DELETE FROM payments WHERE id IN (3, 17)",
+        )
+        backup.wait_for_scn(commit_statement(cluster, "UPDATE payments SET amount = amount + 5"))
+    run_runbook(backup, backup.dump_redo("--from-scn", mistake_scn)[0]["time"], "update")
+    expected_rows = [(key, amount + (0 if key in (3, 17) else 5), message) for key, amount, message in ROWS]
+    with cluster.connect() as connection:
+        assert connection.execute(QUERY).fetchall() == expected_rows
 
 
 def test_refusals_and_damage_lose_nothing(backup):

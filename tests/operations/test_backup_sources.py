@@ -3,11 +3,12 @@
 import os
 import random
 import re
+import signal
 
 import pytest
 
 from faults.disk_images import flip_bit, restore_image, save_image
-from faults.pause_points import PausePoint
+from faults.pause_points import PausePoint, PausePoints, pause_command
 from faults.site_damage import (
     LARGE_VALUE,
     SETTINGS,
@@ -21,7 +22,6 @@ from faults.site_damage import (
     wait_for_checkpoints,
     wait_for_stored_mismatch,
 )
-from faults.test_copy_sources import pause_command
 from harness import wait_until
 from operations.backups import Backup, commit_statement
 
@@ -82,6 +82,26 @@ def test_backup_has_the_pages_beyond_a_shortened_data_file(start_cluster):
     assert query_newest_state(backup, "SELECT note FROM last_table") == [(marker,)]
 
 
+def test_backup_that_began_on_a_site_without_page_files_has_all_pages(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    backup = Backup(cluster)
+    marker = create_marker_table(cluster, "payments")
+    wait_for_checkpoints(cluster, "a", "abc")
+    for site in "abc":
+        cluster.run_dev("kill", f"{site}.storage")
+    for pattern in ("data-*", "page-scn*", "double-write"):
+        for file in get_data_directory(cluster, "c").glob(pattern):
+            file.unlink()
+    cluster.run_dev("start", "c.storage")
+    with pause_command(cluster, "c", PausePoint("before", "ReadPages"), "backup", backup.directory):
+        pass
+    for site in "ab":
+        cluster.run_dev("start", f"{site}.storage")
+    cluster.wait_for_primary("a")
+    backup.run_command()
+    assert query_newest_state(backup, "SELECT note FROM payments") == [(marker,)]
+
+
 def test_backup_copies_no_pages_from_a_site_with_a_page_mismatch(start_cluster):
     cluster = start_cluster(instance_count=1, settings=SETTINGS)
     backup = Backup(cluster)
@@ -98,6 +118,27 @@ def test_backup_copies_no_pages_from_a_site_with_a_page_mismatch(start_cluster):
     cluster.run_dev("down")
     scn = max(scn, backup.get_listing()["series"][0]["bases"][0]["first_scn"])
     assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn) == [(3,)]
+
+
+def test_backup_repeats_a_step_during_which_its_source_was_seeded(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    backup = Backup(cluster)
+    marker = create_marker_table(cluster, "payments")
+    wait_for_checkpoints(cluster, "a", "abc")
+    pause_points = PausePoints(cluster.directory / "command-pause-points")
+    before_read, after_read = PausePoint("before", "ReadPages"), PausePoint("after", "ReadPages")
+    backup_arguments = ["backup", backup.directory, "--site", "c"]
+    seed_arguments = ["seed", "c", "--discard-data"]
+    with pause_command(cluster, "c", before_read, *backup_arguments) as backup_process:
+        with pause_command(cluster, "c", PausePoint("before", "WritePages"), *seed_arguments) as seed_process:
+            pause_points.enable_point("c", after_read)
+            backup_process.send_signal(signal.SIGCONT)
+            os.waitid(os.P_PID, pause_points.wait_for_pause("c", after_read), os.WSTOPPED)
+            seed_process.send_signal(signal.SIGCONT)
+            assert seed_process.wait() == 0
+        backup_process.send_signal(signal.SIGCONT)
+        assert backup_process.wait() == 0
+    assert query_newest_state(backup, "SELECT note FROM payments") == [(marker,)]
 
 
 def test_dump_names_tables_after_the_catalog_was_split_during_the_backup(start_cluster):

@@ -11,9 +11,9 @@ from operations.deployment import Deployment, kill_process_group
 
 
 @pytest.fixture
-def blocked_hosts_directory(output_directory, monkeypatch):
+def blocked_hosts_directory(output_directory, tmp_path, monkeypatch):
     """Preloads the mock into each process that the test starts. A file here blocks lookups of its name."""
-    library = output_directory / "mock_resolver.so"
+    library = tmp_path / "mock_resolver.so"  # /dev/shm may be mounted with noexec.
     source = Path(__file__).with_name("mock_resolver.c")
     subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, source], check=True)
     directory = output_directory / "blocked-hosts"

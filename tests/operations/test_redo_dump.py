@@ -1,8 +1,12 @@
 """`redo dump` of a site that is committing."""
 
 import json
+import random
+import select
 import threading
 from concurrent.futures import ThreadPoolExecutor
+
+from harness import wait_until
 
 INSTANCE_COUNT = 4
 
@@ -39,3 +43,46 @@ def test_dump_of_a_busy_site_has_no_gap_below_its_last_scn(start_cluster):
     assert dumps[-1][-1] > dumps[0][-1]
     for scns in dumps[1:]:
         assert scns == [scn for scn in all_scns if scns[0] <= scn <= scns[-1]]
+
+
+def test_dump_of_one_thread_names_another_thread_that_is_late(start_cluster):
+    cluster = start_cluster(instance_count=2, settings={"assisted_shipping": False})
+    cluster.run_dev("link", "a.2", "c", "--cut")
+    arguments = ["redo", "dump", "--site", "c", "--thread", 1]
+    wait_until(lambda: "holds thread 2 only" in cluster.run_command(*arguments).stderr, "a note on thread 2")
+
+
+def test_dump_prints_no_unprotected_transaction_as_committed(start_cluster):
+    cluster = start_cluster(instance_count=1, settings={"automatic_failover": False})
+
+    def dump_flags(site, *options):
+        """Maps the note of each dumped row to `void` and `unprotected`."""
+        lines = cluster.run_command("redo", "dump", "--site", site, *options).stdout.splitlines()
+        return {
+            change["key"]["note"]: (line["void"], "unprotected" in line)
+            for line in map(json.loads, lines)
+            for change in line["changes"]
+            if change["operation"] == "insert"
+        }
+
+    committed_flags = {"acknowledged": (False, False)}
+    with cluster.connect("a.1") as connection:
+        connection.execute("CREATE TABLE notes (note text PRIMARY KEY, content text)")
+        connection.execute("INSERT INTO notes VALUES ('acknowledged')")
+        # The INSERT needs minutes on this link. With a link that is cut, the primary might refuse it.
+        cluster.run_dev("link", "a.1", "b", "--bandwidth", "16KB")
+        content = random.Random(1).randbytes(2_000_000).hex()
+        connection.pgconn.send_query(f"INSERT INTO notes VALUES ('pending', '{content}')".encode())
+        while connection.pgconn.flush():
+            select.select([], [connection.pgconn.socket], [])
+        wait_until(lambda: "pending" in dump_flags("c", "--include-void"), "the INSERT on site c")
+        connection.close()
+    assert dump_flags("a", "--include-void") == committed_flags | {"pending": (True, True)}
+    assert dump_flags("a") == dump_flags("c", "--thread", 1) == committed_flags
+
+    # The failing export keeps the dropped transaction in the redo of the deposed site.
+    (cluster.directory / "a.storage" / "exports").write_text("not a directory")
+    cluster.run_dev("kill", "a.1")
+    cluster.run_command("failover", "--to", "b")
+    assert dump_flags("a") == committed_flags
+    assert dump_flags("a", "--include-void") == committed_flags | {"pending": (True, False)}

@@ -98,7 +98,7 @@ def test_an_empty_site_cannot_become_the_synchronous_standby(start_cluster):
 def test_maximum_availability_degrades_and_recovers(start_cluster):
     cluster = start_cluster(instance_count=2)
     cluster.run_command("set-protection", "maximum-availability")
-    # Site b has etcd's leader. A commit waits for the lease after the election, but a connection is refused.
+    # Site b has etcd's leader, so the write lease can lapse during the election.
     with cluster.connect("a.1") as connection:
         cluster.run_dev("pause", "b")
         wait_until(lambda: cluster.get_status()["protection"]["actual"] == "degraded", "the downgrade")
@@ -135,8 +135,6 @@ def test_maximum_performance_commits_without_standbys_and_needs_consent_to_fail_
 
 def test_an_unreachable_site_cannot_become_the_synchronous_standby(start_cluster):
     cluster = start_cluster(instance_count=1)
-    # If c has etcd's leader, the write lease can lapse during the election. A commit then waits for the
-    # lease, but a new connection is refused.
     with cluster.connect("a.1") as connection:
         cluster.run_dev("kill", "c")
         arguments = ["set-protection", "maximum-protection", "--sync-standby", "c"]

@@ -1,4 +1,4 @@
-"""Runs the commands of each runbook in docs/operations.md on a cluster with that failure."""
+"""Runs the commands of each runbook in docs/incidents.md on a cluster with that failure."""
 
 import contextlib
 import json
@@ -8,6 +8,7 @@ import urllib.request
 
 import psycopg
 import pytest
+from psycopg.errors import TransactionResolutionUnknown
 
 from faults.disk_images import fill_data_pages, restore_image, save_image
 from harness import REPOSITORY_DIRECTORY, get_binary_path, wait_until
@@ -18,7 +19,7 @@ FAULTY_DISK = {"REDOGUARD_BINARY": str(get_binary_path().with_name("redoguard_fa
 
 def read_runbooks():
     """Maps each heading to its `sh` blocks."""
-    text = (REPOSITORY_DIRECTORY / "docs" / "operations.md").read_text()
+    text = (REPOSITORY_DIRECTORY / "docs" / "incidents.md").read_text()
     sections = re.split(r"^#+ (.*)$", text, flags=re.MULTILINE)[1:]
     blocks = {
         heading: re.findall(r"^```sh\n(.*?)^```", body, flags=re.MULTILINE | re.DOTALL)
@@ -363,7 +364,7 @@ def test_commit_on_an_outdated_page(start_runbook):
     lose_page_write(cluster)
     (cluster.directory / "a.storage" / "discard-page-scns").touch()
     restart_without_files(cluster, "double-write")
-    with cluster.connect("a.1") as connection, contextlib.suppress(psycopg.OperationalError):
+    with cluster.connect("a.1") as connection, contextlib.suppress(TransactionResolutionUnknown):
         connection.execute("UPDATE accounts SET balance = balance + 1")
     runbook.wait_for_status(
         lambda status: all("outdated page" in str(status["sites"][site]["reasons"]) for site in "bc"),
@@ -395,6 +396,7 @@ def test_lost_page_write(start_runbook):
     assert cluster.run_command("seed", "b", "--discard-data", check=False).returncode == 1
     runbook.wait_for_status(lambda status: status["sites"]["b"]["failover_ready"], "site b to be ready")
     assert "the disk lost page SCNs" in runbook.run_next_block()
+    runbook.wait_for_rows("a")
     with cluster.connect("a.1") as connection:
         assert connection.execute("SELECT balance FROM accounts").fetchall() == [(110,)]
     runbook.assert_recovered({"a": "synchronous", "b": "primary", "c": "asynchronous"})
@@ -402,7 +404,7 @@ def test_lost_page_write(start_runbook):
 
 @pytest.mark.parametrize("restarts_storage", [False, True])
 def test_storage_detects_its_lost_page_write(start_cluster, restarts_storage):
-    settings = {"checkpoint_interval": "500ms", "automatic_failover": False}
+    settings = {"checkpoint_interval": "500ms", "automatic_failover": False, "automatic_page_repair": False}
     cluster = start_cluster(instance_count=1, environment=FAULTY_DISK, settings=settings)
     lose_page_write(cluster)
     if restarts_storage:

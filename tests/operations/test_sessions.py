@@ -9,6 +9,7 @@ import time
 import psycopg
 import pytest
 
+from faults.scenario import wait_for_writable_primary
 from harness import wait_until
 
 ENDLESS_QUERY = f"SELECT wait_for_scn({2 ** 62})"
@@ -196,7 +197,7 @@ def test_sessions_with_a_stopped_instance_and_after_a_failover(start_cluster):
     cluster.run_command("set-protection", "maximum-protection")
     cluster.run_dev("kill", "a")
     cluster.run_command("failover", "--to", "b")
-    cluster.wait_for_primary("b")
+    wait_for_writable_primary(cluster, "b")
     with cluster.connect("b.1") as observer, cluster.connect("b.2") as session:
         start_query(observer, session)
         assert fetch_activity(observer, session.info.backend_pid, "pg_cancel_backend(pid)") == (True,)
@@ -220,7 +221,7 @@ def test_roles_records_and_the_schema_work_after_a_failover(start_cluster):
         fee_id = fetch_value(administrator, "INSERT INTO fees (code) VALUES (1) RETURNING id")
         administrator.execute("ALTER TABLE fees ADD period interval DEFAULT '1 day'")
     cluster.run_dev("kill", "a")
-    cluster.wait_for_primary("b")
+    wait_for_writable_primary(cluster, "b")
 
     with cluster.connect("b.1", user="teller", password="secret") as session:
         with session.transaction():

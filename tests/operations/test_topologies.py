@@ -12,7 +12,7 @@ from operations.deployment import Deployment
 @pytest.fixture
 def start_deployment(output_directory):
     with contextlib.ExitStack() as stack:
-        yield lambda *arguments: Deployment(stack, output_directory, *arguments)
+        yield lambda *arguments, **options: Deployment(stack, output_directory, *arguments, **options)
 
 
 def test_one_site_commits_and_survives_a_restart(start_deployment):
@@ -48,7 +48,8 @@ def test_four_sites_with_host_names_follow_a_failover(start_deployment):
 
 
 def test_instance_beyond_the_thread_count_is_refused(start_deployment):
-    deployment = start_deployment({"a": 1})
+    deployment = start_deployment({"a": 1}, creates_database=False)
+    deployment.run_command("init", "--threads", 1)
     deployment.insert_row("a.1", 1)
     deployment.instance_counts["a"] = 2
     deployment.write_config()

@@ -1,4 +1,4 @@
-"""Runs each procedure under "Changing the topology" in docs/operations.md, under verified load."""
+"""Runs each procedure under "Changing the topology" in docs/deployment.md, under verified load."""
 
 import contextlib
 import random
@@ -19,7 +19,7 @@ NEW_HOST = "127.79.0.1"
 
 def read_procedures():
     """Maps the name of each test to the `redoguard` commands of its section, in their order."""
-    text = (REPOSITORY_DIRECTORY / "docs" / "operations.md").read_text()
+    text = (REPOSITORY_DIRECTORY / "docs" / "deployment.md").read_text()
     chapter = text.split("\n## Changing the topology\n")[1].split("\n## ")[0]
     procedures = {}
     for section in chapter.split("\n### ")[1:]:

@@ -10,6 +10,7 @@ from psycopg.pq import DiagnosticField, ExecStatus
 
 UNSUPPORTED = "0A000"
 BINARY_FORMAT = 1
+FIRST_USER_OID = 16384  # Each server chooses the OIDs from here on.
 CONDITIONAL_EXPRESSION = re.compile(rb"CASE |coalesce\(")
 ERROR_FIELDS = (DiagnosticField.TABLE_NAME, DiagnosticField.COLUMN_NAME, DiagnosticField.CONSTRAINT_NAME)
 UNIQUE_VIOLATION_FIELDS = (*ERROR_FIELDS, DiagnosticField.MESSAGE_PRIMARY, DiagnosticField.MESSAGE_DETAIL)
@@ -42,7 +43,10 @@ def read_outcome(result: Any) -> Outcome:
     columns = range(result.nfields)
     return Outcome(
         command_tag=result.command_status,
-        columns=tuple((result.fname(index), result.ftype(index), result.fmod(index)) for index in columns),
+        columns=tuple(
+            (result.fname(index), min(result.ftype(index), FIRST_USER_OID), result.fmod(index))
+            for index in columns
+        ),
         rows=tuple(tuple(result.get_value(row, index) for index in columns) for row in range(result.ntuples)),
     )
 

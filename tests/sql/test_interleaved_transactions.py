@@ -1,7 +1,7 @@
 """Every result of interleaved transactions must fit a serial model, also if the transaction never commits.
 
 A seed has its own tables and sends one request at a time, so its commit order is known. The seeds run
-concurrently only because a write may have to wait until a reservation of an idle session expires.
+concurrently only because a write may have to wait until an idle session loses its row locks.
 """
 
 import contextlib
@@ -9,6 +9,7 @@ import os
 import random
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from typing import Callable
 
 from drivers.wire import WireClient
 from harness import Cluster
@@ -83,9 +84,10 @@ def run_seed(cluster: Cluster, seed: int) -> Counter[str]:
     return outcomes
 
 
-def test_every_result_fits_one_serial_state(shared_cluster: Cluster) -> None:
+def test_every_result_fits_one_serial_state(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(settings={"row_lock_idle_timeout": "100ms"})
     with ThreadPoolExecutor(THREAD_COUNT) as pool:
-        futures = [pool.submit(run_seed, shared_cluster, seed) for seed in range(SEED_COUNT)]
+        futures = [pool.submit(run_seed, cluster, seed) for seed in range(SEED_COUNT)]
     print(f"failed_seeds={[seed for seed, future in enumerate(futures) if future.exception()]}")
     outcomes = sum((future.result() for future in futures), Counter[str]())
     print(f"outcomes={dict(outcomes)}")

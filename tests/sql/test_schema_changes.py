@@ -1,7 +1,6 @@
 """Compares indexes, UNIQUE and ALTER TABLE with PostgreSQL 15, and changes tables under open sessions."""
 
 import concurrent.futures
-import contextlib
 import json
 
 import psycopg
@@ -135,15 +134,11 @@ def test_open_sessions_continue_after_a_change(shared_cluster):
 def test_locking_reads_through_an_index_lose_no_update(shared_cluster):
     def add_to_balance(instance):
         with shared_cluster.connect(instance) as connection:
-            commit_count = 0
-            while commit_count < 20:
-                # A reservation can expire on a loaded machine.
-                with contextlib.suppress(psycopg.errors.SerializationFailure):
-                    with connection.transaction():
-                        query = "SELECT balance FROM members WHERE code = 'a' FOR UPDATE"
-                        (balance,) = connection.execute(query).fetchone()
-                        connection.execute("UPDATE members SET balance = %s WHERE id = 1", [balance + 1])
-                    commit_count += 1
+            for _ in range(20):
+                with connection.transaction():
+                    query = "SELECT balance FROM members WHERE code = 'a' FOR UPDATE"
+                    (balance,) = connection.execute(query).fetchone()
+                    connection.execute("UPDATE members SET balance = %s WHERE id = 1", [balance + 1])
 
     with shared_cluster.connect() as connection, concurrent.futures.ThreadPoolExecutor() as executor:
         connection.execute("CREATE TABLE members (id int PRIMARY KEY, code text UNIQUE, balance int UNIQUE)")

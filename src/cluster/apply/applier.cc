@@ -4,7 +4,8 @@
 
 #include "cluster/apply/apply_session.h"
 #include "cluster/apply/commit_point_publisher.h"
-#include "cluster/apply/snapshot_registry.h"
+#include "cluster/apply/registration_writer.h"
+#include "common/protocol/snapshot_hold_messages.h"
 
 namespace redoguard {
 namespace {
@@ -31,12 +32,15 @@ class Applier::Implementation {
         workers_(runtime, settings.worker_count),
         server_(loop_, Service::kApplier),
         publisher_(server_),
+        prober_(loop_, identity_.site, std::bind_front(&Implementation::record_probe, this)),
         tick_timer_(loop_.create_timer([this] { handle_tick(); })) {
     server_.handle_notification<OfferFrames>(std::bind_front(&Implementation::handle_offer, this));
     server_.handle_notification<OfferLeasedTime>([this](const OfferLeasedTime& offer, PeerId /*peer*/) {
       if (is_addressee(offer) && is_serving_) session_->offer_leased_time(offer);
     });
     register_handler<SubscribeCommitPoints>();
+    register_handler<HoldSnapshot>();
+    register_handler<ReleaseSnapshot>();
     register_handler<GetCurrentPages>();
     register_handler<GetPagesAsOf>();
     register_handler<GetPageDigests>();
@@ -68,7 +72,8 @@ class Applier::Implementation {
     if (view_ && (!view || view->applier != view_->applier)) {
       spdlog::info("applier role ended");
       end_service();
-      snapshots_.start_grace_period(SnapshotRegistry::Scope::kAll, loop_.get_time());
+      snapshots_.record_role_end(loop_.get_time());
+      prober_.probe_instances({});
       destroy_session();
       recovery_reader_.reset();
       early_protected_scn_ = {};
@@ -109,6 +114,7 @@ class Applier::Implementation {
   void destroy_session() {
     if (session_) workers_.destroy_shards();
     session_.reset();
+    registration_writer_.reset();
     is_draining_ = false;
   }
 
@@ -130,14 +136,17 @@ class Applier::Implementation {
         ApplySession::Callbacks{std::bind_front(&Implementation::publish_commit_point, this),
                                 [this](const std::string& failure) { fail_waiting_queries(failure); },
                                 [this] { return !waiting_queries_.empty() || has_waiting_readers(); }});
+    snapshots_.inherit_registrations(start.registrations, loop_.get_time());
+    registration_writer_ =
+        std::make_unique<RegistrationWriter>(loop_, identity_.site, view_->applier.token,
+                                             settings_.storage_timeout, snapshots_, start.registrations);
+    update_reader_demand();
     is_serving_ = true;
     session_->offer_frames({.protected_scn = early_protected_scn_});
   }
 
   // A read on a primary waits for the newest commit; one on a standby takes the commit point that it finds.
-  [[nodiscard]] bool has_waiting_readers() const {
-    return view_->record.role == SiteRole::kPrimary && publisher_.has_waiters();
-  }
+  [[nodiscard]] bool has_waiting_readers() const { return is_primary() && publisher_.has_waiters(); }
 
   // Ends everything that belongs to the current token and epoch.
   void end_service() {
@@ -146,19 +155,21 @@ class Applier::Implementation {
     pending_page_count_ = 0;
     for (const auto& [query_id, pending] : std::exchange(queries_, {})) pending.fail(make_role_error());
     publisher_.close_subscriptions();
-    limit_registrations(SnapshotRegistry::Scope::kAll);
+    snapshots_.record_disconnection(std::nullopt);
+    // The end of a primary's epoch ends the transactions of an instance that misses it.
+    if (is_primary()) snapshots_.start_grace_period(loop_.get_time());
   }
 
-  // A standby's instance may be cut off and continue its transactions later. A primary must free its space.
-  void limit_registrations(SnapshotRegistry::Scope scope) {
-    if (view_ && view_->record.role == SiteRole::kPrimary)
-      snapshots_.start_grace_period(scope, loop_.get_time());
+  [[nodiscard]] bool is_primary() const { return view_ && view_->record.role == SiteRole::kPrimary; }
+
+  void record_probe(InstanceId instance, ReaderProber::Outcome outcome) {
+    snapshots_.record_probe(instance, outcome, is_primary(), loop_.get_time());
   }
 
   void handle_tick() {
     if (!view_) return;
     tick_timer_->start_after(settings_.tick_interval);
-    limit_registrations(SnapshotRegistry::Scope::kDisconnected);
+    prober_.probe_instances(snapshots_.list_instances_to_probe(is_primary()));
     if (!session_) return read_recovery_start();
     update_reader_demand();
     session_->handle_tick();
@@ -174,10 +185,12 @@ class Applier::Implementation {
   void report_progress() {
     ApplyProgress progress = session_->get_status().progress;
     progress.may_delay_offers = !has_waiting_readers();
+    const auto open_parts = is_primary() ? session_->list_open_parts() : std::vector<OpenParts>();
     for (auto& [peer, sent_progress] : offering_peers_) {
       if (sent_progress == progress || server_.get_queued_size(peer) > kMebibyte) continue;
       sent_progress = progress;
       server_.send_notification(peer, progress);
+      for (const OpenParts& parts : open_parts) server_.send_notification(peer, parts);
     }
   }
 
@@ -247,6 +260,18 @@ class Applier::Implementation {
     update_reader_demand();
     session_->schedule_merge();
     report_progress();
+  }
+
+  void handle_request(HoldSnapshot request, Responder<HoldSnapshot> responder) {
+    if (!has_open_role()) return server_.send_response(responder, tl::unexpected(make_role_error()));
+    snapshots_.set_command_snapshot(responder.peer, request.scn, loop_.get_time());
+    if (is_serving_) update_reader_demand();
+    server_.send_response(responder, EmptyResponse{});
+  }
+
+  void handle_request(ReleaseSnapshot /*request*/, Responder<ReleaseSnapshot> responder) {
+    snapshots_.set_command_snapshot(responder.peer, std::nullopt, loop_.get_time());
+    server_.send_response(responder, EmptyResponse{});
   }
 
   void handle_request(GetApplierStatus /*request*/, Responder<GetApplierStatus> responder) {
@@ -358,11 +383,13 @@ class Applier::Implementation {
   RpcServer server_;
   CommitPointPublisher publisher_;
   SnapshotRegistry snapshots_;
+  ReaderProber prober_;
   std::unique_ptr<Timer> tick_timer_;
 
   std::optional<SiteView> view_;                     // Only while this instance has the role.
   std::unique_ptr<RecoveryReader> recovery_reader_;  // Only while it reads.
   std::unique_ptr<ApplySession> session_;
+  std::unique_ptr<RegistrationWriter> registration_writer_;  // Only with `session_`.
   bool is_draining_ = false;
   bool is_serving_ = false;  // The session is open in the epoch of the view.
   Scn early_protected_scn_;  // Offered in this epoch before the session started.

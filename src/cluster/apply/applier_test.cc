@@ -65,12 +65,50 @@ TEST(ApplierTest, LeasedTimeCountsOnceEveryStreamHasOneWhoseScnIsApplied) {
     site.scheduler.run_for(100ms);
     return site.get_status().progress.published_time;
   };
-  EXPECT_EQ(offer_times(TestSite::kStreamCount - 1, frame_time + 1h), frame_time);
-  EXPECT_EQ(offer_times(TestSite::kStreamCount, frame_time + 1h), frame_time + 1h);
+  EXPECT_EQ(offer_times(TestSite::kStreamCount - 1, frame_time + 350ms), frame_time);
+  EXPECT_EQ(offer_times(TestSite::kStreamCount, frame_time + 350ms), frame_time + 350ms);
   site.commit_pages(0, {1});
-  EXPECT_EQ(offer_times(TestSite::kStreamCount, frame_time + 2h), frame_time + 1h);
+  EXPECT_EQ(offer_times(TestSite::kStreamCount, frame_time + 400ms), frame_time + 350ms);
   site.append_heartbeats();
-  EXPECT_EQ(offer_times(0, {}), frame_time + 2h);
+  EXPECT_EQ(offer_times(0, {}), frame_time + 400ms);
+}
+
+TEST(ApplierTest, LeasedTimeFromTheFutureNeverCounts) {
+  TestSite site(SiteRole::kStandby);
+  ASSERT_TRUE(site.wait_until_published(site.commit_random_records(1, 10)));
+  const WallTime frame_time = site.storage.tails[0].time;
+  const auto offer_times = [&](WallTime time) {
+    for (StreamIndex stream = 0; stream < TestSite::kStreamCount; ++stream)
+      site.offer_leased_time(stream, time);
+    site.scheduler.run_for(3s);
+    return site.get_status().progress.published_time;
+  };
+  EXPECT_EQ(offer_times(frame_time + 2s), frame_time);
+  EXPECT_EQ(offer_times(frame_time + 1h), frame_time);
+  EXPECT_EQ(offer_times(frame_time + 6s), frame_time + 6s);
+}
+
+TEST(ApplierTest, NewApplierOfAStandbyHasNoTimeUntilThePrimarySendsOne) {
+  for (const bool sends_frames : {false, true}) {
+    TestSite site(SiteRole::kStandby);
+    ASSERT_TRUE(site.wait_until_checkpointed(site.commit_random_records(1, 10)));
+    const WallTime future_time = site.storage.tails[0].time + 30s;
+    for (StreamIndex stream = 0; stream < TestSite::kStreamCount; ++stream)
+      site.offer_frames(stream,
+                        site.storage.append_frame(stream, {}, site.last_scn, site.get_epoch(), future_time));
+    site.scheduler.run_for(32s);
+    EXPECT_EQ(site.get_status().progress.published_time, WallTime{});
+    site.assign_applier({2});
+    site.offer_frames(0, {});
+    site.scheduler.run_for(1s);
+    ASSERT_TRUE(site.wait_until_published(site.last_scn));
+    EXPECT_EQ(site.get_status().progress.published_time, WallTime{});
+    if (sends_frames) site.append_heartbeats();
+    for (StreamIndex stream = 0; !sends_frames && stream < TestSite::kStreamCount; ++stream)
+      site.offer_leased_time(stream, future_time + 3s);
+    EXPECT_TRUE(site.wait_until(
+        [&](const auto& status) { return status.progress.published_time >= future_time + 3s; }));
+  }
 }
 
 TEST(ApplierTest, HeartbeatWithSameScnAdvancesTime) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/apply/version_history.h"
 #include "common/base/mutation.h"
 #include "common/base/reused_buffer.h"
 
@@ -13,6 +14,10 @@ constexpr uint64_t kTicksPerCheckpointStep = 5;
 constexpr double kMaxHandoffPeriodCount = 1.0 / 64;
 constexpr uint64_t kLongBacklogDivisor = 8;
 constexpr uint64_t kMinLargeRecordSize = 64 * kKibibyte;
+// A first reader starts at the commit point, so the unpublished batches must not wrap a worker's history. A
+// batch ends at one part of it, and no batch starts while the unpublished ones take kMaxUnpublishedPartCount.
+constexpr uint64_t kHistoryPartCount = 8;
+constexpr uint64_t kMaxUnpublishedPartCount = 3;
 constexpr Duration kCommitPointHoldDuration = 1s;
 
 bool is_primary_or_synchronous(const SiteRecord& record, const std::string& site) {
@@ -141,6 +146,7 @@ void ApplySession::close_feed() {
   feed_.reset();
   merger_.reset();
   leased_times_.discard_pending_times();
+  update_published_time();
   credit_controller_ = CreditController(settings_);
   checkpointer_.set_write_limit({}, {});
 }
@@ -151,12 +157,26 @@ void ApplySession::offer_frames(const OfferFrames& offer) {
     protected_scn_ = offer.protected_scn;
     update_write_limit();
   }
+  has_received_time_ |= !offer.frames.empty();
   feed_->offer_frames(offer.stream, offer.frames);
   schedule_merge();
 }
 
 void ApplySession::offer_leased_time(const OfferLeasedTime& offer) {
-  if (is_open() && offer.stream < record_.configuration.stream_count) leased_times_.add_time(offer);
+  if (!is_open() || offer.stream >= record_.configuration.stream_count) return;
+  has_received_time_ = true;
+  leased_times_.add_time(offer);
+}
+
+std::vector<OpenParts> ApplySession::list_open_parts() const {
+  // The start of an epoch releases the parts of the earlier ones.
+  const Scn released_scn = std::max(merged_.scn, record_.configuration.get_start_scn());
+  std::vector<OpenParts> open_parts;
+  for (const auto& transaction : checkpointer_.get_part_retention().list_transactions(merged_.scn)) {
+    if (transaction.end_scn > released_scn)
+      open_parts.push_back({transaction.stream, transaction.first_scn, merged_.scn});
+  }
+  return open_parts;
 }
 
 void ApplySession::set_reader_demand(const ReaderDemand& demand) {
@@ -206,11 +226,18 @@ void ApplySession::schedule_merge() {
   })();
 }
 
+uint64_t ApplySession::get_batch_history_limit() const {
+  return settings_.version_history_size / settings_.worker_count / kHistoryPartCount;
+}
+
 // After a full batch or queue the next batch follows at once. Otherwise records gather, at least while the
 // workers are busy, because each batch costs a wake-up of every worker.
 bool ApplySession::is_batch_due() {
   if (has_backlog_) {
+    uint64_t history_size = 0;
+    for (const PendingBatch& pending : batches_) history_size += pending.history_size;
     return batches_.size() < settings_.max_batch_count &&
+           history_size <= kMaxUnpublishedPartCount * get_batch_history_limit() &&
            merged_.record_size - applied_.record_size < settings_.batch_size * settings_.max_batch_count;
   }
   if (!batches_.empty()) return false;
@@ -229,13 +256,15 @@ void ApplySession::merge_records() {
       !has_commit_point_ && batches_.empty() && merged_.scn >= recovery_end_scn_;
   if (pending.end.scn == merged_.scn && pending.end.starts == merged_.starts && !is_first_commit_point)
     return recycle_batch(*pending.batch);
-  const bool is_full = pending.end.record_size - merged_.record_size >= settings_.batch_size;
+  const bool is_full = pending.end.record_size - merged_.record_size >= settings_.batch_size ||
+                       pending.history_size > get_batch_history_limit();
   merged_period_count_ += count_periods(settings_, merged_, pending.end);
   pending.batch->merged_period_count = merged_period_count_;
   // The record may wrap the history while new snapshots still start before it.
-  if (has_commit_point_ &&
-      pending.max_record_size >=
-          std::max(settings_.version_history_size / settings_.worker_count / 8, kMinLargeRecordSize)) {
+  const bool follows_commit_point =
+      has_commit_point_ || (!batches_.empty() && merged_.scn >= recovery_end_scn_);
+  if (follows_commit_point &&
+      pending.max_record_size >= std::max(get_batch_history_limit(), kMinLargeRecordSize)) {
     held_commit_points_[merged_.scn] = TimePoint::max();
     announce_reader_demand();
   }
@@ -267,7 +296,9 @@ ApplySession::PendingBatch ApplySession::build_batch() {
   std::array<const char*, kMaxStreamCount> retained_buffers{};
   const Scn limit = get_merge_limit();
   uint64_t size = 0;
-  while (size < settings_.batch_size) {
+  std::vector<uint64_t> history_sizes(worker_count);
+  const uint64_t history_limit = get_batch_history_limit();
+  while (size < settings_.batch_size && pending.history_size <= history_limit) {
     std::optional<MergedRecord> merged = merger_->take_next_record(limit);
     if (!merged) break;
     if (merged->is_void) continue;
@@ -284,8 +315,12 @@ ApplySession::PendingBatch ApplySession::build_batch() {
       checkpointer_.record_part_marker(merged->stream, merged->scn, *marker, merged_.starts[merged->stream]);
     }
     for (ByteSpan changes = decoded.changes; !changes.empty();) {
-      const char* change = changes.data();
-      add_change(batch, {take_page_change(changes).header.page_id, merged->scn, record, change});
+      const char* change_start = changes.data();
+      const PageChange change = take_page_change(changes);
+      add_change(batch, {change.header.page_id, merged->scn, record, change_start});
+      uint64_t& history_size = history_sizes[get_partition_index(change.header.page_id, worker_count)];
+      history_size += VersionHistory::get_max_before_image_size(change, record_.configuration.stream_count);
+      pending.history_size = std::max(pending.history_size, history_size);
     }
   }
   pending.end = {merger_->get_merged_scn(), merger_->get_merged_positions(), merged_.record_size + size};
@@ -297,6 +332,7 @@ void ApplySession::finish_batches() {
   for (; !batches_.empty() && batches_.front().batch->unfinished_worker_count == 0; batches_.pop_front()) {
     PendingBatch& pending = batches_.front();
     applied_ = std::move(pending.end);
+    update_published_time();
     applied_record_count_ += pending.record_count;
     finished.push_back(std::move(pending.batch));
     checkpointer_.record_applied_position(applied_);
@@ -335,7 +371,8 @@ void ApplySession::handle_tick() {
 
 void ApplySession::publish_leased_time() {
   const WallTime previous_time = get_published_time();
-  leased_times_.advance_to(applied_.scn);
+  leased_times_.advance_to(applied_.scn, loop_.get_time());
+  update_published_time();
   if (get_published_time() != previous_time) callbacks_.on_published({});
 }
 
@@ -409,8 +446,14 @@ void ApplySession::report_if_drained() {
     std::exchange(on_drained_, {})();
 }
 
+void ApplySession::update_published_time() {
+  if (!has_received_time_ && record_.role != SiteRole::kPrimary) return;
+  const TimePoint now = loop_.get_time();
+  leased_times_.update_time(applied_.starts, now, loop_.get_wall_time());
+}
+
 WallTime ApplySession::get_published_time() const {
-  return has_commit_point_ ? leased_times_.get_time(applied_.starts) : WallTime{};
+  return has_commit_point_ ? leased_times_.get_time() : WallTime{};
 }
 
 ApplierStatus ApplySession::get_status() const {
@@ -435,7 +478,9 @@ ApplierStatus ApplySession::get_status() const {
           .failure = std::move(failure),
           .has_newer_page = has_newer_page_,
           .partial_progress_count = *partial_progress_count_,
-          .is_reading_redo = is_open() && feed_->is_reading()};
+          .is_reading_redo = is_open() && feed_->is_reading(),
+          .epoch = record_.configuration.epoch,
+          .protected_scn = protected_scn_};
 }
 
 }  // namespace redoguard

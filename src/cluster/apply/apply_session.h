@@ -32,6 +32,7 @@ class ApplySession {
   void drain_writes(std::function<void()> on_drained);
   void offer_frames(const OfferFrames& offer);
   void offer_leased_time(const OfferLeasedTime& offer);
+  [[nodiscard]] std::vector<OpenParts> list_open_parts() const;
   void set_reader_demand(const ReaderDemand& demand);
   // Call when a commit point becomes awaited.
   void schedule_merge();
@@ -56,6 +57,7 @@ class ApplySession {
     MergePosition end;
     uint64_t record_count = 0;
     uint64_t max_record_size = 0;
+    uint64_t history_size = 0;  // The most bytes of before-images that one worker may save for it.
   };
 
   // Returns a thread-safe function that runs `function` on the coordinator's loop if the session still
@@ -72,11 +74,13 @@ class ApplySession {
   [[nodiscard]] Scn get_merge_limit() const;
   void update_write_limit();
   void merge_records();
+  [[nodiscard]] uint64_t get_batch_history_limit() const;
   [[nodiscard]] bool is_batch_due();
   [[nodiscard]] PendingBatch build_batch();
   void finish_batches();
   void recycle_batch(ApplyBatch& batch);
   void publish_leased_time();
+  void update_published_time();
   void update_credit();
   void collect_write_progress();
   void extend_handoff_log();
@@ -100,6 +104,8 @@ class ApplySession {
   bool limits_primary_;  // This site is the primary or the synchronous standby.
   CreditController credit_controller_;
   LeasedTimes leased_times_;
+  // Until then, a standby has only stored frames, which may have been dated ahead when they arrived.
+  bool has_received_time_ = false;
   ReaderDemand reader_demand_;
   ReaderDemand announced_demand_;  // Includes `held_commit_points_`.
   // The commit points before large records, with the times until which new snapshots may have taken them

@@ -1,7 +1,6 @@
 #include "cluster/apply/apply_shard.h"
 
 #include "common/base/check.h"
-#include "common/protocol/damage_prefixes.h"
 
 namespace redoguard {
 namespace {
@@ -54,7 +53,8 @@ WriteProgress ApplyShard::get_write_progress() const {
   const Scn formatted_scn = writer_.get_first_unwritten_scn(DirtyState::kFormatted);
   const Scn first_scn = std::min(
       {formatted_scn, writer_.get_first_unwritten_scn(DirtyState::kChanged), buffer_.get_first_scn()});
-  return {{first_scn.value - 1}, {formatted_scn.value - 1}};
+  return {{first_scn.value - 1},
+          {std::min(formatted_scn, archiver_.get_first_uncopied_format_scn()).value - 1}};
 }
 
 void ApplyShard::add_batch(std::shared_ptr<ApplyBatch> batch) {
@@ -70,13 +70,11 @@ void ApplyShard::add_query(std::shared_ptr<PageQuery> query, std::vector<uint32_
 void ApplyShard::set_reader_demand(const ReaderDemand& demand) {
   archiver_.set_snapshots(demand.snapshot_scns);
   writer_.set_has_readers(demand.has_readers);
-  has_readers_ = demand.has_readers;
-  archiver_.set_has_readers(has_readers_ && has_commit_point_);
+  archiver_.set_has_readers(demand.has_readers);
 }
 
 void ApplyShard::resume_background_io() {
-  has_commit_point_ = true;
-  archiver_.set_has_readers(has_readers_);
+  archiver_.record_first_commit_point();
   is_background_io_paused_ = false;
   schedule_slice();
 }
@@ -154,8 +152,13 @@ bool ApplyShard::process_change(const ChangeReference& reference) {
     writer_.add_dirty_page(*cached, is_bulk_format ? DirtyState::kFormatted : DirtyState::kChanged,
                            reference.scn, writer_.get_clock());
   }
-  if (cached->dirty_state == DirtyState::kChanged) handoff_buffer_.add_change(reference.scn, change);
+  if (cached->dirty_state == DirtyState::kChanged) add_to_handoff_log(reference.scn, change, true);
   return true;
+}
+
+void ApplyShard::add_to_handoff_log(Scn scn, const PageChange& change, bool is_applied) {
+  handoff_buffer_.add_change(scn, change);
+  if (change.header.is_format != 0) archiver_.record_logged_format(change.header.page_id, scn, is_applied);
 }
 
 // While all pages with unwritten changes fit into the cache, they are kept there.
@@ -170,13 +173,14 @@ bool ApplyShard::buffer_change(CachedPage* cached, const ChangeReference& refere
   if (previous != nullptr && previous->merge_state != MergeState::kNotStarted) starts_merge = false;
   if (buffer_.is_full() || (starts_merge && !writer_.can_add_dirty_page())) return false;
   const PageChange change = reference.get_change();
-  if (cached != nullptr && cached->state != PageState::kLoading) {
+  const bool is_loaded = cached != nullptr && cached->state != PageState::kLoading;
+  if (is_loaded) {
     if (!apply_change(*cached, change, reference.scn, reference.get_dependencies())) return false;
     cached->is_referenced = true;
   }
   ChangeBuffer::Entry& entry = buffer_.add_change(reference.scn, change, writer_.get_clock());
   if (starts_merge) start_merge(reference.page_id, cached, entry, MergeState::kLoadingToCache);
-  handoff_buffer_.add_change(reference.scn, change);
+  add_to_handoff_log(reference.scn, change, is_loaded);
   return true;
 }
 
@@ -260,9 +264,19 @@ void ApplyShard::keep_replaced_page(const CachedPage& cached, const Page& stored
 void ApplyShard::handle_loaded_pages(const std::vector<CachedPage*>& pages) {
   for (CachedPage* page : pages) {
     if (ChangeBuffer::Entry* entry = buffer_.find_entry(page->page_id)) apply_buffered_changes(*page, *entry);
+    if (archiver_.is_history_full()) merge_loaded_page(*page);
     queries_.handle_loaded_page(*page);
   }
   run_slice();
+}
+
+// Each load of a clean page adds its buffered changes to the history again, so repeated scans could keep the
+// history full and block apply.
+void ApplyShard::merge_loaded_page(CachedPage& cached) {
+  const ChangeBuffer::Entry* entry = buffer_.find_entry(cached.page_id);
+  if (entry == nullptr || has_failed_) return;
+  if (writer_.can_add_dirty_page()) finish_merge(cached, *entry);
+  writer_.write_due_pages();
 }
 
 bool ApplyShard::apply_change(CachedPage& cached, PageChange change, Scn scn, const char* dependencies,
@@ -278,9 +292,12 @@ bool ApplyShard::apply_change(CachedPage& cached, PageChange change, Scn scn, co
     writer_.get_skip_reporter().add_change(cached.page_id, scn);
     return true;
   }
-  // During recovery the page may lack versions before this change, and a read must not skip them.
-  const bool may_skip_versions = is_recovering && (is_format || combined_scn != kMaxScn ||
-                                                   change.header.previous_scn != cached.page->header.scn);
+  // During recovery the page may lack versions before this change, and a read must not skip them. Redo has
+  // every version before a format, but the handoff log drops those between two formats.
+  const bool may_skip_versions =
+      is_format ? scn <= context_.handoff_scn
+                : is_recovering &&
+                      (combined_scn != kMaxScn || change.header.previous_scn != cached.page->header.scn);
   // A change from the handoff log may combine several, of which the stored page has the first.
   if (is_valid && cached.page->header.scn >= combined_scn)
     change.header.previous_scn = cached.page->header.scn;
@@ -333,8 +350,9 @@ void ApplyShard::report_mismatch(CachedPage& cached, const PageChange& change, S
   const Scn page_scn = cached.page->header.scn;
   const Scn expected_scn = change.header.previous_scn;
   const bool has_newer_page = expected_scn < page_scn && page_scn < scn;
-  const std::string_view cause =
-      has_newer_page ? "the primary changed an outdated page" : kPageMismatchDamage;
+  const std::string_view cause = has_newer_page
+                                     ? "the primary changed an outdated page"
+                                     : "page SCN mismatch (lost page write or redo of another history)";
   context_.on_failure({fmt::format("{}: page_id={} page_scn={} expected_page_scn={} record_scn={}", cause,
                                    cached.page_id, page_scn, expected_scn, scn),
                        scn, has_newer_page});

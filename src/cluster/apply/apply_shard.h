@@ -39,6 +39,8 @@ class ApplyShard {
   // Applies or buffers the change. Returns false if it has to wait for a page read or write, or apply has
   // failed.
   bool process_change(const ChangeReference& reference);
+  // `is_applied` is false if `change` is only buffered.
+  void add_to_handoff_log(Scn scn, const PageChange& change, bool is_applied);
   // Whether a clean page should become dirty by `change`, after the buffered changes of `entry`, if any.
   [[nodiscard]] bool should_merge(const ChangeBuffer::Entry* entry, const PageChange& change) const;
   // `cached` may be nullptr.
@@ -60,6 +62,7 @@ class ApplyShard {
   void add_inherited_changes(const HandoffPage& page, ByteSpan changes);
   void keep_replaced_page(const CachedPage& cached, const Page& stored);
   void handle_loaded_pages(const std::vector<CachedPage*>& pages);
+  void merge_loaded_page(CachedPage& cached);
   void prefetch_memory(const std::vector<ChangeReference>& changes) const;
   void report_mismatch(CachedPage& cached, const PageChange& change, Scn scn);
 
@@ -78,9 +81,7 @@ class ApplyShard {
   absl::flat_hash_map<PageId, uint32_t> loading_counts_;  // Of kLoadingToWrite pages, by their group's start.
   HandoffBuffer handoff_buffer_;
   std::deque<std::shared_ptr<ApplyBatch>> batches_;
-  size_t next_change_index_ = 0;  // In batches_.front().
-  bool has_readers_ = false;
-  bool has_commit_point_ = false;
+  size_t next_change_index_ = 0;          // In batches_.front().
   std::unique_ptr<Timer> history_timer_;  // Runs while apply waits for room in the history.
   bool has_failed_ = false;
   // Page writes and queued reads would delay the first commit point, for which the writers wait. They start

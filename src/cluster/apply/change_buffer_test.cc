@@ -3,14 +3,14 @@
 namespace redoguard {
 namespace {
 
-constexpr uint64_t kPageCount = 2048;
+constexpr uint64_t kBufferedPageCount = 2048;
 
 // A site whose stored pages are 8 times its cache, and whose checkpoint period ends only when it is idle.
 class ChangeBufferTest : public testing::Test {
  protected:
   static ApplierSettings make_settings() {
     ApplierSettings settings = TestSite::make_small_settings();
-    settings.cache_size = kPageCount / 8 * kPageSize;
+    settings.cache_size = kBufferedPageCount / 8 * kPageSize;
     settings.checkpoint_redo_size = kGibibyte;
     settings.checkpoint_interval = 1h;
     settings.idle_checkpoint_interval = 10s;
@@ -29,7 +29,7 @@ class ChangeBufferTest : public testing::Test {
 
   Scn change_all_pages() {
     std::set<uint64_t> page_ids;
-    for (uint64_t page_id = 0; page_id < kPageCount; ++page_id) page_ids.insert(page_id);
+    for (uint64_t page_id = 0; page_id < kBufferedPageCount; ++page_id) page_ids.insert(page_id);
     site.commit_pages(0, page_ids);
     site.append_heartbeats();
     return site.last_scn;
@@ -40,9 +40,9 @@ class ChangeBufferTest : public testing::Test {
 
 TEST_F(ChangeBufferTest, ReadsAndWritesColdPageOnceForSeveralChanges) {
   for (int round = 0; round < 4; ++round) ASSERT_TRUE(site.wait_until_published(change_all_pages()));
-  EXPECT_LE(site.storage.page_read_count, kPageCount / 8);
+  EXPECT_LE(site.storage.page_read_count, kBufferedPageCount / 8);
   ASSERT_TRUE(site.wait_until_checkpointed(site.last_scn));
-  EXPECT_LE(site.storage.page_read_count, kPageCount);
+  EXPECT_LE(site.storage.page_read_count, kBufferedPageCount);
   for (const auto& [page_id, page] : site.storage.pages) {
     ASSERT_EQ(site.storage.write_counts[page_id], 1);
     ASSERT_TRUE(site.is_expected_page(get_object_bytes(page).data(), page_id, site.last_scn));
@@ -54,9 +54,9 @@ TEST_F(ChangeBufferTest, ServesEveryVersionOfPagesThatAreEvictedWithoutWrite) {
   for (int round = 0; round < 3; ++round) {
     change_all_pages();
     for (Scn scn = site.last_scn; scn > first_scn; --scn.value)
-      EXPECT_EQ(site.compare_pages(kPageCount, scn), 0);
+      EXPECT_EQ(site.compare_pages(kBufferedPageCount, scn), 0);
   }
-  EXPECT_LT(site.storage.write_counts.size(), kPageCount / 4);
+  EXPECT_LT(site.storage.write_counts.size(), kBufferedPageCount / 4);
 }
 
 TEST_F(ChangeBufferTest, SuccessorNeedsNoPageReadForMorePagesThanItsCache) {
@@ -65,11 +65,11 @@ TEST_F(ChangeBufferTest, SuccessorNeedsNoPageReadForMorePagesThanItsCache) {
   site.assign_applier({2});
   ASSERT_TRUE(site.wait_until_published(change_all_pages()));
   site.storage.fails_page_reads = false;
-  EXPECT_EQ(site.compare_pages(kPageCount, site.last_scn), 0);
+  EXPECT_EQ(site.compare_pages(kBufferedPageCount, site.last_scn), 0);
 }
 
 TEST_F(ChangeBufferTest, LostPageWriteKeepsTheCheckpointBack) {
-  const PageId page_id{kPageCount / 2};
+  const PageId page_id{kBufferedPageCount / 2};
   const Page old_page = site.storage.pages[page_id];
   const Scn checkpoint_scn = change_all_pages();
   ASSERT_TRUE(site.wait_until_checkpointed(checkpoint_scn));
@@ -99,7 +99,7 @@ TEST_F(SmallChangeBufferTest, FullBufferPausesCommitsUntilPagesCanBeRead) {
   site.commit_random_records(1, 1);
   EXPECT_TRUE(site.wait_until([](const auto& status) { return status.progress.credit.size < kPageSize; }));
   site.storage.fails_page_reads = false;
-  EXPECT_EQ(site.compare_pages(kPageCount, site.last_scn), 0);
+  EXPECT_EQ(site.compare_pages(kBufferedPageCount, site.last_scn), 0);
   EXPECT_TRUE(site.wait_until([](const auto& status) { return !status.progress.credit.is_low(); }));
 }
 

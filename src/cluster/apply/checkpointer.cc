@@ -97,8 +97,10 @@ void Checkpointer::advance_checkpoint(Scn written_scn) {
     if (distance * kStepsPerCheckpoint >= 1 ||
         ((distance > 0 || candidate.scn > next_.scn) &&
          now - last_advance_time_ >= settings_.idle_checkpoint_interval)) {
+      // Until the SCN advances, a successor may not have read the part that renews a retention.
+      const Scn expiry_scn = candidate.scn > next_.scn ? candidate.scn : Scn{};
       next_ = {candidate.scn, candidate.starts, std::max(next_.page_scn_limit, candidate.scn)};
-      part_retention_.clamp_starts(next_.scn, next_.starts);
+      part_retention_.clamp_starts(expiry_scn, next_.starts);
       next_position_ = candidate;
       candidates_.pop_front();
       last_advance_time_ = now;

@@ -8,12 +8,14 @@ namespace redoguard {
 
 void PartRetention::add_record(StreamIndex stream, Scn scn, const PartMarker& marker,
                                const StreamPosition& start) {
-  // A rollback writes no record, but a stream has the parts of one transaction at a time.
+  // The rollback part of a failed writer can be late or absent, but a stream has the parts of one transaction
+  // at a time.
   for (RetainedTransaction& earlier : transactions_) {
     if (earlier.stream == stream && earlier.first_scn < marker.first_scn)
       earlier.end_scn = std::min(earlier.end_scn, scn);
   }
-  const Scn end_scn{scn.value + (marker.kind == PartMarker::Kind::kPart ? kReferenceHorizon : 0)};
+  const bool is_open = marker.kind == PartMarker::Kind::kPart && !marker.is_rollback;
+  const Scn end_scn{scn.value + (is_open ? kReferenceHorizon : 0)};
   add_transaction({stream, start, marker.first_scn, end_scn});
 }
 

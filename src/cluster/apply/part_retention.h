@@ -14,7 +14,7 @@ class PartRetention {
  public:
   // For each record with a marker, in SCN order. The first `start` of each transaction is kept.
   void add_record(StreamIndex stream, Scn scn, const PartMarker& marker, const StreamPosition& start);
-  // Moves back the `starts` of a checkpoint at `scn`, which must not be below that of an earlier call.
+  // Erases the transactions that end at or before `scn`, and moves `starts` back to the parts of the others.
   void clamp_starts(Scn scn, std::vector<StreamPosition>& starts);
   // Those whose first part is at most `scn`, for a successor that skips their redo.
   [[nodiscard]] std::vector<RetainedTransaction> list_transactions(Scn scn) const;

@@ -47,9 +47,11 @@ TEST_F(PartRetentionTest, NextTransactionOfTheStreamReleasesPartsWithoutAFinalRe
 
 Scn append_marked_record(TestSite& site, PartMarker::Kind kind, std::optional<Scn> first_scn = {}) {
   const Scn scn{++site.last_scn.value};
-  Bytes record(get_object_bytes(
-      RecordHeader{sizeof(RecordHeader) + PartMarker::kSize, PartMarker::kSize, scn, {{scn}}}));
+  constexpr uint32_t kAnnotationSize = PartMarker::kSize + 1;  // An empty part would mean a rollback.
+  Bytes record(
+      get_object_bytes(RecordHeader{sizeof(RecordHeader) + kAnnotationSize, kAnnotationSize, scn, {{scn}}}));
   append_part_marker({kind, first_scn.value_or(scn)}, record);
+  record.push_back('x');
   site.append_frame(0, record);
   return scn;
 }
@@ -82,6 +84,40 @@ void check_successor_retains_parts(bool uses_handoff_log) {
   EXPECT_LE(advance_checkpoint(), part_offset);
   append_marked_record(site, PartMarker::Kind::kFinal, first_scn);
   EXPECT_GT(advance_checkpoint(), part_offset);
+}
+
+TEST(PartRollbackTest, CheckpointPassesThePartsAfterARollbackPart) {
+  ApplierSettings settings = TestSite::make_small_settings();
+  settings.idle_checkpoint_interval = 1s;
+  TestSite site(SiteRole::kPrimary, settings);
+  const RedoOffset part_offset = site.storage.tails[0].offset;
+  const Scn first_scn = append_marked_record(site, PartMarker::Kind::kPart);
+  ASSERT_TRUE(site.wait_until_checkpointed(site.commit_random_records(5, 10)));
+  EXPECT_EQ(site.storage.checkpoint.starts[0].offset, part_offset);
+  Bytes record;
+  append_rollback_part(0, {++site.last_scn.value}, first_scn, record);
+  site.append_frame(0, record);
+  ASSERT_TRUE(site.wait_until_checkpointed(site.commit_random_records(5, 10)));
+  EXPECT_GT(site.storage.checkpoint.starts[0].offset, part_offset);
+}
+
+// The successor writes checkpoints while it skips the redo between the two parts.
+TEST(PartHandoffTest, SuccessorRetainsAnOldPartUntilItHasReadItsRenewal) {
+  ApplierSettings settings = TestSite::make_small_settings();
+  settings.redo_read_size = 1;
+  TestSite site(SiteRole::kPrimary, settings);
+  const RedoOffset part_offset = site.storage.tails[0].offset;
+  const Scn first_scn = append_marked_record(site, PartMarker::Kind::kPart);
+  for (int frame_count = 0; frame_count < 5000; ++frame_count) site.commit_pages(0, {1});
+  site.last_scn.value += kReferenceHorizon / 2;
+  append_marked_record(site, PartMarker::Kind::kPart, first_scn);
+  site.last_scn.value += kReferenceHorizon / 2;
+  ASSERT_TRUE(site.wait_until_checkpointed(site.commit_random_records(5, 10)));
+  ASSERT_EQ(site.storage.checkpoint.starts[0].offset, part_offset);
+  site.simulate_storage_crash();
+  site.assign_applier({2});
+  ASSERT_TRUE(site.wait_until_checkpointed(site.commit_random_records(5, 10)));
+  EXPECT_EQ(site.storage.checkpoint.starts[0].offset, part_offset);
 }
 
 TEST(PartHandoffTest, SuccessorRetainsPartsBeforeTheCheckpoint) { check_successor_retains_parts(false); }

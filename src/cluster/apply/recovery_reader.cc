@@ -18,8 +18,17 @@ RecoveryReader::RecoveryReader(EventLoop& loop, const ApplierSettings& settings,
     if (!checkpoint) return finish_reading(std::nullopt);
     start_.checkpoint = std::move(*checkpoint);
     start_.checkpoint.starts.resize(stream_count_);
+    read_registrations();
     open_log(epoch_);
   });
+}
+
+// The response precedes that of open_log, which also reports a failure of their connection.
+void RecoveryReader::read_registrations() {
+  page_storage_.send_request(ReadRegistrations{}, timeout_,
+                             [this](Result<std::vector<StoredRegistration>> registrations) {
+                               if (registrations) start_.registrations = std::move(*registrations);
+                             });
 }
 
 void RecoveryReader::open_log(Epoch epoch) {

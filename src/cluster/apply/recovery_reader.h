@@ -2,6 +2,7 @@
 
 #include "cluster/apply/applier_settings.h"
 #include "common/protocol/handoff_messages.h"
+#include "common/protocol/version_messages.h"
 
 namespace redoguard {
 
@@ -9,6 +10,7 @@ namespace redoguard {
 struct RecoveryStart {
   Checkpoint checkpoint;                 // Has a start for each stream.
   std::vector<HandoffSegment> segments;  // Validated; empty if all redo after the checkpoint is needed.
+  std::vector<StoredRegistration> registrations;
 
   // The position from which redo is merged.
   [[nodiscard]] Scn get_redo_scn() const { return segments.empty() ? checkpoint.scn : segments.back().scn; }
@@ -18,7 +20,7 @@ struct RecoveryStart {
   }
 };
 
-// Reads the checkpoint and the segment list of the handoff log of a site.
+// Reads the checkpoint, the snapshot registrations and the segment list of the handoff log of a site.
 class RecoveryReader {
  public:
   // `on_finished` runs once, with nothing if a request failed, and may destroy the reader.
@@ -26,6 +28,7 @@ class RecoveryReader {
                  const SiteView& view, std::function<void(std::optional<RecoveryStart>)> on_finished);
 
  private:
+  void read_registrations();
   void open_log(Epoch epoch);
   [[nodiscard]] bool is_segment_valid(const HandoffSegment& segment) const;
   void finish_reading(std::optional<RecoveryStart> start);

@@ -12,5 +12,15 @@ TEST(SnapshotRegistryTest, RegistrationOfAFrozenReaderExpires) {
   EXPECT_THAT(registry.list_snapshots(TimePoint{} + 5h), testing::IsEmpty());
 }
 
+TEST(SnapshotRegistryTest, SnapshotOfACommandEndsWithItsReleaseConnectionOrLifetime) {
+  SnapshotRegistry registry;
+  for (const PeerId peer : {1, 2, 3}) registry.set_command_snapshot(peer, Scn{peer}, TimePoint{});
+  EXPECT_THAT(registry.list_snapshots(TimePoint{}), testing::ElementsAre(Scn{1}, Scn{2}, Scn{3}));
+  registry.set_command_snapshot(1, std::nullopt, TimePoint{});
+  registry.record_disconnection(2);
+  EXPECT_THAT(registry.list_snapshots(TimePoint{} + 4h), testing::ElementsAre(Scn{3}));
+  EXPECT_THAT(registry.list_snapshots(TimePoint{} + 5h), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "cluster/apply/test_redo.h"
-#include "cluster/storage/page_handoff_log.h"
+#include "cluster/storage/pages/page_handoff_log.h"
 #include "common/base/check.h"
 #include "common/protocol/version_messages.h"
 
@@ -33,6 +33,8 @@ class MemoryStorage {
     serve_request<WriteVersions>(page_server_);
     serve_request<ReadVersions>(page_server_);
     serve_request<RemoveVersions>(page_server_);
+    serve_request<WriteRegistrations>(page_server_);
+    serve_request<ReadRegistrations>(page_server_);
     serve_request<OpenHandoffLog>(page_server_);
     serve_request<ReadHandoffChanges>(page_server_);
     page_server_.handle_notification<AppendHandoffSegment>(
@@ -67,6 +69,7 @@ class MemoryStorage {
   std::map<PageId, Page> pages;
   std::map<uint32_t, std::map<uint32_t, Page>> version_files;  // By file index and slot.
   std::map<uint32_t, Bytes> version_lists;                     // By file index.
+  std::vector<StoredRegistration> registrations;
   // If false, page requests share no state with the others.
   bool checks_page_writes = true;
   std::atomic<uint64_t> written_size = 0;  // Of pages and of the lines that are copied against tearing.
@@ -175,6 +178,17 @@ class MemoryStorage {
     version_files.erase(request.file_index);
     version_lists.erase(request.file_index);
     return EmptyResponse{};
+  }
+
+  Result<EmptyResponse> execute_request(const WriteRegistrations& request) {
+    if (request.token != applier_token) return make_error(ErrorCode::kFenced, "token={}", request.token);
+    registrations = request.registrations;
+    return EmptyResponse{};
+  }
+
+  [[nodiscard]] Result<std::vector<StoredRegistration>> execute_request(
+      const ReadRegistrations& /*request*/) const {
+    return registrations;
   }
 
   // Requires that `image` differs from the stored page, if that is intact, only in `lines` and the header.

@@ -40,13 +40,40 @@ VersionArchiver::VersionArchiver(EventLoop& loop, const ShardContext& context, c
 void VersionArchiver::set_snapshots(const std::vector<Scn>& snapshot_scns) {
   absl::erase_if(snapshots_,
                  [&](const auto& entry) { return !std::ranges::binary_search(snapshot_scns, entry.first); });
-  for (const Scn scn : snapshot_scns) snapshots_.try_emplace(scn, loop_.get_time());
+  for (const Scn scn : snapshot_scns) {
+    // A snapshot of an earlier applier may already be older than `long_snapshot_age`.
+    const bool is_inherited = !has_commit_point_ || scn < context_.recovery_end_scn;
+    snapshots_.try_emplace(scn, loop_.get_time() + (is_inherited ? 0s : context_.settings.long_snapshot_age));
+  }
   schedule_step();
 }
 
+void VersionArchiver::record_first_commit_point() {
+  has_commit_point_ = true;
+  update_pinned_position();
+}
+
+void VersionArchiver::record_logged_format(PageId page_id, Scn scn, bool is_applied) {
+  if (archived_scns_.empty()) return;
+  if (!is_applied) record_uncached_format(page_id, scn);
+  if (end_sequence_ > (logged_formats_.empty() ? copied_sequence_ : logged_formats_.back().first))
+    logged_formats_.emplace_back(end_sequence_, scn);
+}
+
+Scn VersionArchiver::get_first_uncopied_format_scn() const {
+  // With a long queue the log would fall far behind, which delays a successor.
+  return !logged_formats_.empty() && should_await_copy(logged_formats_.back().first)
+             ? logged_formats_.front().second
+             : kMaxScn;
+}
+
+bool VersionArchiver::should_await_copy(uint64_t sequence) const {
+  return sequence > copied_sequence_ && sequence <= copied_sequence_ + kMaxAwaitedPageCount &&
+         !has_write_failed_;
+}
+
 bool VersionArchiver::request_copy(uint64_t sequence) {
-  if (sequence <= copied_sequence_ || sequence > copied_sequence_ + kMaxAwaitedPageCount || has_write_failed_)
-    return false;
+  if (!should_await_copy(sequence)) return false;
   requested_sequence_ = std::max(requested_sequence_, sequence);
   timer_->start_after(0s);
   return true;
@@ -55,8 +82,8 @@ bool VersionArchiver::request_copy(uint64_t sequence) {
 void VersionArchiver::add_mark() {
   marks_.push_back({history_.get_end_position(), newest_scn_, loop_.get_time()});
   is_check_due_ = true;
-  if (marks_.size() > kMarkCount) marks_.pop_front();
-  history_.set_pinned_position(find_needed_position());
+  while (marks_.size() > kMarkCount && !history_.is_retained(marks_[1].position)) marks_.pop_front();
+  update_pinned_position();
   if (!snapshots_.empty()) schedule_step();
 }
 
@@ -80,11 +107,29 @@ std::optional<HistoryPosition> VersionArchiver::find_needed_position() const {
   if (has_write_failed_) return std::nullopt;
   std::optional<HistoryPosition> position;
   if (!needed_positions_.empty()) position = needed_positions_.front().second;
-  for (const auto& [scn, registration_time] : snapshots_) {
+  for (const auto& [scn, due_time] : snapshots_) {
     if (is_awaiting_archiving(scn))
       return std::min(find_position(scn), position.value_or(history_.get_end_position()));
   }
   return position;
+}
+
+std::deque<VersionArchiver::Mark>::const_iterator VersionArchiver::find_young_mark() const {
+  return std::ranges::upper_bound(marks_, loop_.get_time() - context_.settings.min_history_age, {},
+                                  &Mark::time);
+}
+
+HistoryPosition VersionArchiver::find_unlisted_position() const {
+  if (!has_commit_point_) return marks_.back().position;
+  // Without readers, this is the commit point, at which the first one starts.
+  if (const Scn scn = context_.min_snapshot_scn->load(); scn != Scn{}) return find_position(scn);
+  return std::prev(std::max(find_young_mark(), std::next(marks_.begin())))->position;
+}
+
+// A page load applies all buffered changes at once, so it cannot wait for is_history_full.
+void VersionArchiver::update_pinned_position() {
+  const HistoryPosition position = find_unlisted_position();
+  history_.set_pinned_position(std::min(position, find_needed_position().value_or(position)));
 }
 
 bool VersionArchiver::check_history() {
@@ -98,9 +143,8 @@ bool VersionArchiver::check_history() {
     timer_->start_after(0s);
     return true;
   }
-  const auto young_mark =
-      std::ranges::upper_bound(marks_, loop_.get_time() - context_.settings.min_history_age, {}, &Mark::time);
-  return has_readers_ && young_mark != marks_.end() && is_expiring(young_mark->position);
+  const auto young_mark = find_young_mark();
+  return has_commit_point_ && has_readers_ && young_mark != marks_.end() && is_expiring(young_mark->position);
 }
 
 void VersionArchiver::enqueue_version(const PageAsOf& key, HistoryPosition position) {
@@ -163,7 +207,9 @@ void VersionArchiver::finish_write(const std::vector<PageAsOf>& keys, const Resu
   copied_sequence_ = end_sequence_ - queue_.size();
   while (!needed_positions_.empty() && needed_positions_.front().first <= copied_sequence_)
     needed_positions_.pop_front();
-  history_.set_pinned_position(find_needed_position());
+  while (!logged_formats_.empty() && logged_formats_.front().first <= copied_sequence_)
+    logged_formats_.pop_front();
+  update_pinned_position();
   if (is_awaited) on_progress_();
 }
 
@@ -171,7 +217,7 @@ void VersionArchiver::update_archived_snapshots() {
   if (std::erase_if(archived_scns_, [this](Scn scn) { return !snapshots_.contains(scn); }) != 0)
     has_unneeded_versions_ = true;
   if (has_unneeded_versions_) release_versions();
-  for (const auto& [scn, registration_time] : snapshots_) {
+  for (const auto& [scn, due_time] : snapshots_) {
     if (!is_awaiting_archiving(scn)) continue;
     const HistoryPosition position = find_position(scn);
     // One per step, because it visits every cached page.
@@ -181,16 +227,15 @@ void VersionArchiver::update_archived_snapshots() {
 }
 
 bool VersionArchiver::is_archiving_due(Scn snapshot_scn, HistoryPosition position) const {
-  const bool is_inherited = snapshot_scn < context_.recovery_end_scn;
-  return is_inherited || history_.get_size_after(position) >= history_.get_size() / 2 ||
-         loop_.get_time() - snapshots_.at(snapshot_scn) >= context_.settings.long_snapshot_age;
+  return history_.get_size_after(position) >= history_.get_size() / 2 ||
+         loop_.get_time() >= snapshots_.at(snapshot_scn);
 }
 
 // Inherited versions may belong to a snapshot that is not archived yet.
 void VersionArchiver::release_versions() {
   has_unneeded_versions_ = false;
   std::vector<Scn> kept_scns;
-  for (const auto& [scn, registration_time] : snapshots_) {
+  for (const auto& [scn, due_time] : snapshots_) {
     if (scn >= first_kept_scn_) kept_scns.push_back(scn);
   }
   store_.retain_versions(kept_scns);

@@ -31,8 +31,14 @@ class VersionArchiver {
     const auto later_snapshot = std::ranges::lower_bound(archived_scns_, scn);
     record_change(page_id, later_snapshot == archived_scns_.begin() ? scn : *std::prev(later_snapshot), scn);
   }
+  // Call when a format goes to the handoff log, from which a successor cannot rebuild the previous version.
+  // `is_applied` is false if the format is buffered until its page is loaded.
+  void record_logged_format(PageId page_id, Scn scn, bool is_applied);
+  // The handoff log should end before this SCN, within the limits of request_copy. kMaxScn if there is none.
+  [[nodiscard]] Scn get_first_uncopied_format_scn() const;
 
-  // While set, a snapshot may be open that set_snapshots has not listed yet.
+  // From now on, a snapshot may be open that set_snapshots has not listed yet.
+  void record_first_commit_point();
   void set_has_readers(bool has_readers) { has_readers_ = has_readers; }
   // Whether the history must not grow now. The caller polls it.
   [[nodiscard]] bool is_history_full() {
@@ -57,12 +63,18 @@ class VersionArchiver {
     TimePoint time;
   };
 
+  [[nodiscard]] bool should_await_copy(uint64_t sequence) const;
   [[nodiscard]] bool is_archiving_due(Scn snapshot_scn, HistoryPosition position) const;
   [[nodiscard]] bool is_awaiting_archiving(Scn snapshot_scn) const;
   // The history before the result has no change after `scn`.
   [[nodiscard]] HistoryPosition find_position(Scn scn) const;
   // The start of the history that uncopied versions need.
   [[nodiscard]] std::optional<HistoryPosition> find_needed_position() const;
+  // The first mark that is younger than `min_history_age`.
+  [[nodiscard]] std::deque<Mark>::const_iterator find_young_mark() const;
+  // The start of the history that snapshots may need which set_snapshots has not listed yet.
+  [[nodiscard]] HistoryPosition find_unlisted_position() const;
+  void update_pinned_position();
   // Returns whether a needed before-image is about to be overwritten, and then hastens the copies.
   bool check_history();
   void release_versions();
@@ -85,15 +97,18 @@ class VersionArchiver {
   std::function<void()> on_progress_;
   std::deque<Mark> marks_;
   Scn newest_scn_;
-  absl::btree_map<Scn, TimePoint> snapshots_;  // With the times of their registration.
+  absl::btree_map<Scn, TimePoint> snapshots_;  // With the times at which archiving is due.
   std::vector<Scn> archived_scns_;             // Ascending; the snapshots whose versions are copied.
   Scn first_kept_scn_;                         // Earlier snapshots were abandoned for lack of space.
   std::deque<PageAsOf> queue_;
   // Both ascend. The uncopied versions up to the sequence number need the history from the position on.
   std::deque<std::pair<uint64_t, HistoryPosition>> needed_positions_;
+  // Both ascend. The logged format with the SCN has replaced a version up to the sequence number.
+  std::deque<std::pair<uint64_t, Scn>> logged_formats_;
   uint64_t end_sequence_ = 0;  // The number of versions that were ever queued.
   uint64_t copied_sequence_ = 0;
   uint64_t requested_sequence_ = 0;
+  bool has_commit_point_ = false;
   bool has_readers_ = false;
   bool is_check_due_ = false;  // Set at each mark.
   bool is_copying_ = false;

@@ -105,6 +105,12 @@ HistoryPosition VersionHistory::save_before_image(const Page* page, const Versio
   return finish_entry(output - entry);
 }
 
+size_t VersionHistory::get_max_before_image_size(const PageChange& change, StreamIndex stream_count) {
+  const size_t ranges_size =
+      change.header.is_format != 0 ? kMaxRangesSize : std::min(change.ranges.size(), kMaxRangesSize);
+  return sizeof(EntryHeader) + stream_count * sizeof(Scn) + ranges_size + kMaxEntrySize / kChangesPerImage;
+}
+
 void VersionHistory::attach_stored_version(HistoryPosition position, const Page& page) {
   if (!is_retained(position)) return;
   auto header = load_unaligned<EntryHeader>(get_entry(position));

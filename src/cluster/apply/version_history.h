@@ -39,6 +39,10 @@ class VersionHistory {
   [[nodiscard]] HistoryPosition save_before_image(const Page* page, const VersionMetadata& metadata,
                                                   const PageChange& change);
 
+  // The most bytes that save_before_image and count_change take for `change`, on average over a page's
+  // changes.
+  [[nodiscard]] static size_t get_max_before_image_size(const PageChange& change, StreamIndex stream_count);
+
   // Call after each change with the new version.
   void count_change(const Page& page, const VersionMetadata& metadata, ImageChain& images) {
     if (++images.change_count == kChangesPerImage) images = {save_image(page, metadata, images.newest_image)};
@@ -63,6 +67,7 @@ class VersionHistory {
   // Appends the pages whose stored chain has a before-image at or after `position`, in no particular order.
   void list_stored_chains(HistoryPosition position, std::vector<PageId>& page_ids) const;
 
+  [[nodiscard]] bool is_retained(HistoryPosition position) const { return get_entry(position) != nullptr; }
   [[nodiscard]] size_t get_size() const { return size_; }
   [[nodiscard]] HistoryPosition get_end_position() const { return {end_position_}; }
   [[nodiscard]] uint64_t get_size_after(HistoryPosition position) const {
@@ -88,7 +93,6 @@ class VersionHistory {
   [[nodiscard]] char* get_entry(HistoryPosition position) const;
   HistoryPosition save_image(const Page& page, const VersionMetadata& metadata,
                              HistoryPosition previous_image);
-  [[nodiscard]] bool is_retained(HistoryPosition position) const { return get_entry(position) != nullptr; }
 
   const size_t size_;
   std::unique_ptr<MappedMemory> ring_;

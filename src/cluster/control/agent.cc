@@ -1,5 +1,6 @@
 #include "cluster/control/agent.h"
 
+#include "cluster/control/branch_rules.h"
 #include "cluster/control/drain_controller.h"
 #include "cluster/control/instance_prober.h"
 #include "cluster/control/link_reporter.h"
@@ -8,6 +9,7 @@
 #include "cluster/control/site_coordinator.h"
 #include "cluster/control/store_leader_controller.h"
 #include "common/protocol/loop_monitor.h"
+#include "common/protocol/status_messages.h"
 
 namespace redoguard {
 
@@ -44,6 +46,13 @@ class Agent::Implementation {
         [this](const RecordChanged& change, PeerId) { observer_.offer_record(change.record); });
     server_.handle_notification<LeaseChanged>(
         [this](LeaseChanged change, PeerId) { lease_holder_.expect_revision(change.revision); });
+    server_.handle_request<ProbeIngest>([this](ProbeIngest, auto responder) {
+      Result<EmptyResponse> response;
+      if (!member_.is_member() || member_.has_storage_failed())
+        response =
+            make_error(ErrorCode::kUnavailable, "this instance cannot relay redo to its site's storage");
+      server_.send_response(responder, response);
+    });
     server_.handle_request<GetAgentStatus>([this](GetAgentStatus, auto responder) {
       server_.send_response(responder, AgentStatus{loop_.get_time() < lease_holder_.get_deadline(),
                                                    coordinator_.get_failure(), describe_instance_fault()});
@@ -56,6 +65,13 @@ class Agent::Implementation {
 
  private:
   [[nodiscard]] bool has_stalled_loop() const { return !loop_monitor_.get_stalled_loop_name().empty(); }
+
+  // After a pause of this process, is_reachable is outdated until the next poll has timed out.
+  [[nodiscard]] bool reaches_other_site() const {
+    return std::ranges::any_of(observer_.get_peers(), [now = loop_.get_time()](const auto& entry) {
+      return entry.second.is_reachable && entry.second.poll_start_time > now - failure_timing::kOutageTimeout;
+    });
+  }
 
   [[nodiscard]] MemberHealth get_health() const {
     // A new process must not count as one that reaches the store before its first answer.
@@ -72,7 +88,7 @@ class Agent::Implementation {
 
   void handle_membership_change() {
     const SiteView& view = member_.get_last_view();
-    observer_.observe_own_site(view);
+    observer_.observe_member_view(view);
     observer_.set_coordinator(member_.is_coordinator());
     const std::pair view_key(member_.get_incarnation(), view.sequence);
     if (std::exchange(view_key_, view_key) != view_key) coordinator_.schedule_step();
@@ -93,15 +109,21 @@ class Agent::Implementation {
                         lease_holder_.get_deadline(),
                         drain_controller_.is_draining(),
                         has_stalled_loop(),
-                        observer_.get_left_fork_count(),
+                        observer_.get_abandoned_fork_count(),
                         observer_.get_stored_barrier_term(),
                         observer_.get_storage_epoch_id(),
                         loop_monitor_.get_stall_time("log"),
                         loop_monitor_.get_stall_time("apply"),
-                        member_.is_rejoining()};
+                        member_.is_rejoining(),
+                        reaches_other_site()};
     if (member_.is_member()) {
       state.view = member_.get_last_view();
       state.view->record.control_state.clear();
+    }
+    const std::optional<ClusterRecord>& record = observer_.get_newest_record();
+    if (record && state.view && record->configuration.primary_site == identity_.site &&
+        record->configuration.epoch == state.view->record.configuration.epoch) {
+      state.branch = get_history_branch(*record);
     }
     on_state_(state);
   }

@@ -30,6 +30,10 @@ struct AgentSettings {
   Duration peer_poll_interval = failure_timing::kSitePollInterval;
   Duration peer_timeout = failure_timing::kSiteRequestTimeout;  // Of one request to another site.
 
+  // The primary stores it in the record; see ClusterRecord::isolation_timeout.
+  Duration isolation_timeout{};
+  // The synchronous standby takes over after this long without a request for a grant.
+  Duration failover_timeout = failure_timing::kWriteLeaseDuration;
   bool is_automatic_failover_enabled = true;
   // Maximum availability stops waiting for a synchronous standby that has protected nothing for this long.
   Duration downgrade_timeout = failure_timing::kDowngradeTimeout;

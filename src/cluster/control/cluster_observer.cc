@@ -61,11 +61,11 @@ void ClusterObserver::set_coordinator(bool is_coordinator) {
 
 void ClusterObserver::offer_peer_records() {
   for (const auto& [site, peer] : peers_) {
-    if (!peer.is_reachable || !peer.last_status->control.newest_record) continue;
+    if (!peer.last_status || !peer.last_status->control.newest_record) continue;
     const ClusterRecord& record = *peer.last_status->control.newest_record;
     const bool is_displaced = site == record.get_next_primary() &&
-                              is_dormant_detached_site(*peer.last_status) &&
-                              (!are_peers_current() || is_own_site_open_primary_ ||
+                              is_unverified_detached_site(*peer.last_status) &&
+                              (!peer.is_reachable || !are_peers_current() || is_own_site_open_primary_ ||
                                has_other_open_primary(record, get_reachable_peers()));
     if (!is_displaced) offer_record(record);
   }
@@ -83,12 +83,6 @@ void ClusterObserver::observe_own_site(const SiteView& view) {
     newest_record_.reset();
   }
   const Result<SiteControlState> control = decode_control_state(site_record);
-  stored_barrier_term_ = control ? control->verified_term : 0;
-  if (control && !control->epoch_ids.empty()) {
-    if (storage_epoch_id_ != 0 && std::ranges::count(control->epoch_ids, storage_epoch_id_) == 0)
-      ++left_fork_count_;
-    storage_epoch_id_ = control->epoch_ids.back();
-  }
   if (control && control->newest_record) {
     // Of two forks, an agent belongs to the one on its site's storage.
     if (!newest_record_ || !includes_record(*newest_record_, *control->newest_record)) {
@@ -96,6 +90,21 @@ void ClusterObserver::observe_own_site(const SiteView& view) {
     }
   }
   if (snapshot_.record) offer_record(*snapshot_.record);
+  offer_peer_records();
+}
+
+void ClusterObserver::observe_member_view(const SiteView& view) {
+  if (view.record.control_state != member_control_state_) {
+    member_control_state_ = view.record.control_state;
+    const Result<SiteControlState> control = decode_control_state(view.record);
+    stored_barrier_term_ = control ? control->verified_term : 0;
+    if (control && !control->epoch_ids.empty()) {
+      if (storage_epoch_id_ != 0 && std::ranges::count(control->epoch_ids, storage_epoch_id_) == 0)
+        ++abandoned_fork_count_;
+      storage_epoch_id_ = control->epoch_ids.back();
+    }
+  }
+  observe_own_site(view);
 }
 
 void ClusterObserver::offer_record(const ClusterRecord& record) {
@@ -133,7 +142,7 @@ void ClusterObserver::set_newest_record(const ClusterRecord& record) {
 
 Task<Result<bool>> ClusterObserver::execute_transaction(StoreTransaction transaction,
                                                         ConfigurationStore& store, Duration timeout) {
-  transaction.read_keys = {kRecordKey};
+  transaction.read_keys = {kRecordKey, kReleasedRecordKey};
   for (uint32_t instance = 1; instance <= snapshot_.leases.size(); ++instance) {
     transaction.read_keys.push_back(get_lease_key({instance}));
   }
@@ -169,24 +178,25 @@ uint64_t ClusterObserver::StoreSnapshot::get_newest_revision() const {
 
 bool ClusterObserver::is_before_snapshot(const std::vector<StoredValue>& values) const {
   const uint64_t snapshot_revision = snapshot_.get_newest_revision();
-  return std::ranges::all_of(values,
-                             [&](const StoredValue& value) { return value.revision < snapshot_revision; });
+  const auto is_earlier = [&](const StoredValue& value) { return value.revision < snapshot_revision; };
+  return is_earlier(values[0]) && std::all_of(values.begin() + 2, values.end(), is_earlier);
 }
 
 void ClusterObserver::accept_snapshot(const std::vector<StoredValue>& values) {
   const TimePoint now = loop_.get_time();
   if (!is_store_continuous()) renewal_time_.reset();
   for (size_t index = 0; index < snapshot_.leases.size(); ++index) {
-    accept_lease(snapshot_.leases[index], values[index + 1]);
+    accept_lease(snapshot_.leases[index], values[index + 2]);
   }
   snapshot_time_ = now;
+  const Bytes& record_value = values[values[0].revision == 0 ? 1 : 0].value;
   // A store that has lost writes reuses their revisions.
-  if (values[0].revision != snapshot_.record_revision || values[0].value != stored_record_value_) {
-    stored_record_value_ = values[0].value;
+  if (values[0].revision != snapshot_.record_revision || record_value != stored_record_value_) {
+    stored_record_value_ = record_value;
     snapshot_.record_revision = values[0].revision;
     snapshot_.record_change_time = now;
     snapshot_.record.reset();
-    if (Result<ClusterRecord> record = decode_cluster_record(values[0].value)) {
+    if (Result<ClusterRecord> record = decode_cluster_record(record_value)) {
       snapshot_.record = std::move(*record);
       offer_record(*snapshot_.record);
     }
@@ -223,7 +233,7 @@ Duration ClusterObserver::get_remaining_lease_time() const {
   const Duration duration = failure_timing::add_clock_margin(settings_.write_lease_duration);
   Duration remaining_time{};
   for (const ObservedLease& observed : snapshot_.leases) {
-    if (observed.lease.is_released) continue;
+    if (observed.lease.is_released || observed.lease.is_idle) continue;
     remaining_time = std::max(remaining_time, observed.change_time + duration - loop_.get_time());
   }
   return remaining_time;

@@ -18,7 +18,7 @@ class ClusterObserver {
 
   // The result of one transaction, so its parts are consistent with each other.
   struct StoreSnapshot {
-    uint64_t record_revision = 0;
+    uint64_t record_revision = 0;  // Of kRecordKey. While it is 0, `record` is that of kReleasedRecordKey.
     std::optional<ClusterRecord> record;
     TimePoint record_change_time;
     std::vector<ObservedLease> leases;  // Instance n has index n - 1.
@@ -40,6 +40,9 @@ class ClusterObserver {
 
   // Takes the record of the own site, and ignores records of other databases from then on.
   void observe_own_site(const SiteView& view);
+  // Also tracks the epoch of the site's redo. Only the views of SiteMember arrive in order, and an earlier
+  // epoch after a later one would count as a fork.
+  void observe_member_view(const SiteView& view);
   // A coordinator polls the other sites more often.
   void set_coordinator(bool is_coordinator);
   // Takes `record` if it descends from the newest one.
@@ -57,7 +60,7 @@ class ClusterObserver {
   [[nodiscard]] const StoreSnapshot& get_snapshot() const { return snapshot_; }
   [[nodiscard]] uint64_t get_storage_epoch_id() const { return storage_epoch_id_; }
   [[nodiscard]] uint64_t get_stored_barrier_term() const { return stored_barrier_term_; }
-  [[nodiscard]] uint64_t get_left_fork_count() const { return left_fork_count_; }
+  [[nodiscard]] uint64_t get_abandoned_fork_count() const { return abandoned_fork_count_; }
   // The records, in the store or last seen on another site, that the newest one does not include.
   [[nodiscard]] std::vector<ClusterRecord> list_forks() const;
   // This agent has seen the primary renew a lease, and has had the store without a long gap
@@ -95,7 +98,8 @@ class ClusterObserver {
 
   DatabaseId own_database_id_;
   Bytes own_control_state_;
-  uint64_t left_fork_count_ = 0;
+  Bytes member_control_state_;
+  uint64_t abandoned_fork_count_ = 0;
   uint64_t storage_epoch_id_ = 0;
   uint64_t stored_barrier_term_ = 0;
   bool is_own_site_open_primary_ = false;

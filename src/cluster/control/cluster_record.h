@@ -2,6 +2,7 @@
 
 // What the control plane stores in the configuration store and in each site's record.
 
+#include "common/protocol/history_branch.h"
 #include "common/protocol/storage_messages.h"
 #include "common/redo/value_reference.h"
 
@@ -63,26 +64,42 @@ struct RecordId {
 
 inline constexpr size_t kMaxLineageLength = 64;
 
-// A site that was the synchronous standby earlier.
-struct ReplacedStandby {
-  std::string site;
-  // The first protection term in which commits did not wait for it. If its epoch ended first, the version
-  // after that epoch's last.
-  uint64_t end_term = 0;
-};
-
-// The protection that holds from `time` on.
-struct ProtectionChange {
-  WallTime time{};
+// A period in which every commit needs the same sites. ClusterConfiguration has the fields of the current
+// one.
+struct ProtectionTerm {
+  uint64_t id = 0;  // The version of the record that began it.
   Epoch epoch;
   ProtectionMode mode = ProtectionMode::kMaximumProtection;
   std::string synchronous_site;
   bool is_degraded = false;
+  Duration isolation_timeout{};  // See ClusterRecord.
+  WallTime end_time{};           // 0 if unknown.
+
+  // The site besides the primary that has flushed each commit of the term; empty if there is none.
+  [[nodiscard]] std::string get_standby() const {
+    return mode == ProtectionMode::kMaximumPerformance || is_degraded ? std::string() : synchronous_site;
+  }
 };
 
-inline constexpr size_t kMaxProtectionChangeCount = 100;
+// See branch_rules.h.
+struct BranchRecord {
+  uint32_t generation = 0;  // With `path`, the HistoryBranch of the current epoch.
+  uint64_t path = 0;
+  uint32_t child_generation = 1;        // 0 until the store has issued one to this branch.
+  uint32_t last_generation = 1;         // The highest that is known to be issued.
+  std::vector<std::string> site_slots;  // The sites, by their slots. It only grows within a branch.
+
+  friend bool operator==(const BranchRecord&, const BranchRecord&) = default;
+};
 
 // record_order.h orders records. Only stored records are passed between processes.
+// A site between `maintenance begin` and `maintenance end`, with the roles that it then gets back.
+struct MaintenanceEntry {
+  std::string site;
+  bool was_primary = false;
+  bool was_synchronous = false;
+};
+
 struct ClusterRecord {
   ClusterConfiguration configuration;
   bool is_initialized = false;
@@ -95,16 +112,25 @@ struct ClusterRecord {
   std::vector<EpochRecord> history;  // The newest epochs, up to configuration.epoch.
   // The newest ancestors, and this record last. Empty until the first change after `init` or an upgrade.
   std::vector<RecordId> lineage;
-  std::vector<RecordId> superseded_ids;  // Of the newest forks that this history has ended.
-  std::vector<ReplacedStandby> replaced_standbys;
-  // The synchronous standby was chosen automatically and has not caught up since, so it may be replaced.
-  bool is_standby_provisional = false;
+  std::vector<RecordId> superseded_ids;      // Of the newest forks that this history has ended.
   std::vector<LossStart> unreported_losses;  // Of the forks that the pending promotion has superseded.
-  uint64_t previous_protection_term = 0;
-  // The primary that a failover replaced. It becomes the synchronous standby once it is stable. Empty after
-  // that, and after the operator has chosen a standby.
-  std::string preferred_standby;
-  std::vector<ProtectionChange> protection_changes;  // The newest ones, for `redoguard history` only.
+  std::vector<ProtectionTerm> ended_terms;   // Ascending by id; see protection_terms.h.
+  uint64_t first_live_term = 0;              // The terms with lower ids are retired.
+  // The operator's ordered list of synchronous standbys, in which the primary skips itself. Empty stands for
+  // the current primary and its synchronous standby.
+  std::vector<std::string> standby_sites;
+  // Set from a failover until a listed standby has passed its barrier: any other site may be chosen.
+  bool allows_unlisted_standby = false;
+  // The storage process of the synchronous standby that may grant write leases; see
+  // SiteView::storage_start_id.
+  uint64_t grantor_start_id = 0;
+  // In the current term, an instance uses grants only this long after its last write to the store. 0 is
+  // unlimited.
+  Duration isolation_timeout{};
+  // For the pending promotion, the operator has stated that the storage services of these sites are off.
+  std::vector<std::string> storage_off_sites;
+  BranchRecord branch;
+  std::vector<MaintenanceEntry> maintenance_sites;
 
   [[nodiscard]] RecordId get_id() const {
     return lineage.empty() ? RecordId{configuration.version} : lineage.back();
@@ -122,8 +148,6 @@ struct ClusterRecord {
   }
   [[nodiscard]] uint64_t get_epoch_id() const { return history.back().promotion.id; }
   [[nodiscard]] std::vector<uint64_t> get_epoch_ids() const;
-  // Those of `replaced_standbys` that were replaced in the current epoch.
-  [[nodiscard]] std::vector<ReplacedStandby> list_replaced_standbys() const;
   // The primary once a pending promotion has finished.
   [[nodiscard]] const std::string& get_next_primary() const {
     return promotion ? promotion->target : configuration.primary_site;
@@ -138,6 +162,7 @@ struct WriteLease {
   uint64_t epoch_id = 0;
   uint64_t holder_id = 0;  // Random for each process.
   bool is_released = false;
+  bool is_idle = false;  // The holder runs, but replies only under grants.
 };
 
 // An unfinished seed or rewind.
@@ -174,7 +199,10 @@ struct SiteControlState {
   std::string export_file;
 };
 
-inline constexpr const char* kRecordKey = "record";
+inline constexpr const char* kRecordKey = "configuration";
+// Where releases up to 0.6 keep the record. They would overwrite one of a later format, so it counts only
+// while kRecordKey is absent.
+inline constexpr const char* kReleasedRecordKey = "record";
 [[nodiscard]] std::string get_lease_key(InstanceId instance);
 
 // Adds a format version and a checksum.
@@ -192,11 +220,9 @@ template <typename T>
 [[nodiscard]] Result<SiteControlState> decode_site_control_state(ByteSpan sealed);
 [[nodiscard]] Result<WriteLease> decode_write_lease(ByteSpan sealed);
 
-// Gives `next`, a changed copy of `previous`, a version above both of theirs, its protection term, its
-// replaced standbys and its lineage.
-void advance_version(const ClusterRecord& previous, ClusterRecord& next);
-// Adds a ProtectionChange to `next` if its protection differs from that of `previous`.
-void record_protection_change(const ClusterRecord& previous, ClusterRecord& next, WallTime time);
+// Gives `next`, a changed copy of `previous`, a version above both of theirs and its lineage. If its
+// protection differs, the term of `previous` ends at `time`.
+void advance_version(const ClusterRecord& previous, ClusterRecord& next, WallTime time = {});
 [[nodiscard]] ClusterRecord cancel_role_change(ClusterRecord record);
 // Reduces `cut` to what `limit` also keeps.
 void clamp_cut(EpochCut& cut, const EpochCut& limit);

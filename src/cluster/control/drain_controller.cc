@@ -10,7 +10,12 @@ namespace {
 // writes.
 constexpr int kObservationThresholdCount = 3;
 constexpr Duration kMaxSampleGap = 1s;
-// A large transaction takes long on a healthy disk, so bytes beyond an ordinary append get extra time.
+// A drain waits for an append for at most this many times the threshold, unless a peer is slow too.
+constexpr int kDrainThresholdCount = kObservationThresholdCount + 1;
+static_assert((kDrainThresholdCount + 1) * failure_timing::kSlowAppendThreshold +
+                  failure_timing::kReconfigurationTime <=
+              failure_timing::kMaxRecoveryTime);
+// A large transaction takes long on a healthy disk, so sent bytes beyond an ordinary append get extra time.
 constexpr uint64_t kOrdinaryAppendSize = 8 * kMebibyte;
 constexpr Duration kDurationPerMebibyte = 50ms;
 // The delay before rejoining doubles while the slowness recurs within kMaxRejoinDelay of rejoining.
@@ -39,8 +44,8 @@ void DrainController::leave_site(std::function<void()> callback) {
   timer_.notify_waiter();
 }
 
-Future<Result<WriterStatus>> DrainController::request_writer_status(InstanceId instance) {
-  return clients_.send_request(identity_.site, instance, Service::kLog, GetWriterStatus{},
+Future<Result<WriterStatus>> DrainController::request_writer_status() {
+  return clients_.send_request(identity_.site, identity_.instance, Service::kLog, GetWriterStatus{},
                                settings_.slow_append_threshold);
 }
 
@@ -51,7 +56,7 @@ Task<> DrainController::run_monitor_loop() {
   TimePoint rejoin_time;
   while (leave_callbacks_.empty()) {
     co_await timer_.wait_for(settings_.slow_append_threshold / 4);
-    const bool is_slow = co_await is_own_writer_slow();
+    const bool is_slow = co_await is_own_writer_slow(settings_.slow_append_threshold);
     const TimePoint now = loop_.get_time();
     if (now - last_slow_time > kMaxSampleGap) first_slow_time.reset();
     if (is_slow) {
@@ -81,29 +86,41 @@ Task<> DrainController::run_monitor_loop() {
   for (const auto& callback : std::exchange(leave_callbacks_, {})) callback();
 }
 
-Task<bool> DrainController::is_own_writer_slow() {
+Task<bool> DrainController::is_own_writer_slow(Duration threshold) {
   const SiteView& view = member_.get_last_view();
   if (!member_.is_member() || view.record.role != SiteRole::kPrimary || view.members.size() < 2) {
     co_return false;
   }
-  const Result<WriterStatus> writer = co_await request_writer_status(identity_.instance);
+  const Result<WriterStatus> writer = co_await request_writer_status();
   if (!writer) co_return false;
   const uint64_t excess_size =
       writer->pending_append_size - std::min(writer->pending_append_size, kOrdinaryAppendSize);
-  co_return writer->oldest_append_age >=
-      settings_.slow_append_threshold + excess_size / kMebibyte* kDurationPerMebibyte;
+  co_return writer->oldest_append_age >= threshold + excess_size / kMebibyte* kDurationPerMebibyte;
 }
 
+// A response after slow_append_threshold counts as slow, but its request does not time out then. That would
+// close the connection, and a busy instance would start and cancel a TLS handshake with each peer forever.
 Task<bool> DrainController::are_peer_writers_fast() {
-  std::vector<Future<Result<WriterStatus>>> requests;
+  const Future<bool> result;
+  const auto pending_count = std::make_shared<size_t>(0);
+  const auto record_response = [result, pending_count](bool is_fast) {
+    if (*pending_count == 0) return;
+    *pending_count = is_fast ? *pending_count - 1 : 0;
+    if (*pending_count == 0) result.set_value(is_fast);
+  };
+  const auto on_response = [this, record_response](const Result<WriterStatus>& peer) {
+    record_response(peer && peer->oldest_append_age < settings_.slow_append_threshold / 2);
+  };
   for (const Assignment& member : member_.get_last_view().members) {
-    if (member.instance != identity_.instance) requests.push_back(request_writer_status(member.instance));
+    if (member.instance == identity_.instance) continue;
+    ++*pending_count;
+    clients_.get_client({identity_.site, member.instance, Service::kLog})
+        .send_request(GetWriterStatus{}, failure_timing::kInstanceReconnectTimeout, on_response);
   }
-  for (const auto& request : requests) {
-    const Result<WriterStatus> peer = co_await request;
-    if (!peer || peer->oldest_append_age >= settings_.slow_append_threshold / 2) co_return false;
-  }
-  co_return !requests.empty();
+  if (*pending_count == 0) co_return false;
+  const std::unique_ptr<Timer> timer = loop_.create_timer([record_response] { record_response(false); });
+  timer->start_after(settings_.slow_append_threshold);
+  co_return co_await result;
 }
 
 Task<> DrainController::drain_instance(Duration rejoin_delay) {
@@ -111,8 +128,15 @@ Task<> DrainController::drain_instance(Duration rejoin_delay) {
   on_change_();
   const TimePoint deadline = loop_.get_time() + settings_.drain_timeout;
   while (loop_.get_time() < deadline) {
-    const Result<WriterStatus> writer = co_await request_writer_status(identity_.instance);
+    const Result<WriterStatus> writer = co_await request_writer_status();
     if (writer ? writer->is_idle : writer.error().code != ErrorCode::kTimeout) break;
+    // The peers get neither their results nor the pages of that append until this instance has left.
+    const bool has_overdue_append =
+        co_await is_own_writer_slow(kDrainThresholdCount * settings_.slow_append_threshold);
+    if (has_overdue_append) {
+      const bool has_fast_peers = co_await are_peer_writers_fast();
+      if (has_fast_peers) break;
+    }
     co_await timer_.wait_for(settings_.retry_interval / 4);
   }
   const Future<bool> departure;

@@ -19,10 +19,10 @@ class DrainController {
 
  private:
   Task<> run_monitor_loop();
-  Task<bool> is_own_writer_slow();
+  Task<bool> is_own_writer_slow(Duration threshold);
   Task<bool> are_peer_writers_fast();
   Task<> drain_instance(Duration rejoin_delay);
-  Future<Result<WriterStatus>> request_writer_status(InstanceId instance);
+  Future<Result<WriterStatus>> request_writer_status();
 
   EventLoop& loop_;
   const InstanceIdentity& identity_;

@@ -2,7 +2,6 @@
 
 #include "common/base/mutation.h"
 #include "common/protocol/early_shipping_messages.h"
-#include "common/protocol/stream_positions.h"
 
 namespace redoguard {
 namespace {
@@ -27,15 +26,6 @@ bool may_hold_unflushed_frames(const ClusterRecord& record, const std::string& s
   };
   return has_stored_barrier(record, site, status) && !primary.is_empty() && primary.is_in_epoch_of(record) &&
          std::ranges::equal(status.storage.streams, primary.storage.streams, is_within_limit);
-}
-
-const SiteStatus* find_tail_copy_source(const ClusterRecord& record, const SiteStatuses& statuses) {
-  const std::string& site = record.configuration.synchronous_site;
-  const SiteStatus* standby = find_site_status(statuses, site);
-  const SiteStatus& primary = statuses.at(record.configuration.primary_site);
-  if (standby == nullptr || !may_hold_unflushed_frames(record, site, *standby, primary)) return nullptr;
-  const bool is_contained = has_reached_offsets(primary.get_tails(), standby->get_tails());
-  return is_contained || is_mutation_enabled(Mutation::kRestartWithoutTailCopy) ? nullptr : standby;
 }
 
 // A copied record may follow an acknowledged commit that is not copied yet, unless it is below the watermark

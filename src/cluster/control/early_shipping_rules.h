@@ -12,10 +12,6 @@ namespace redoguard {
 // be old.
 [[nodiscard]] bool may_hold_unflushed_frames(const ClusterRecord& record, const std::string& site,
                                              const SiteStatus& status, const SiteStatus& primary);
-// The synchronous standby's status if the primary must copy such frames from it before a cut; otherwise
-// nullptr.
-[[nodiscard]] const SiteStatus* find_tail_copy_source(const ClusterRecord& record,
-                                                      const SiteStatuses& statuses);
 // The highest vector at which `site` can be cut. It is the durable vector unless a tail copy is unfinished.
 [[nodiscard]] ScnVector get_consistent_vector(const ClusterRecord& record, const std::string& site,
                                               const SiteStatuses& statuses);

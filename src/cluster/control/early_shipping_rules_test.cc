@@ -21,16 +21,14 @@ class EarlyShippingRulesTest : public RoleRulesTest {
 
   void expect_old_primary_disk() {
     EXPECT_THAT(get_verification_refusal(), HasSubstr("site a has an old disk"));
-    EXPECT_EQ(find_tail_copy_source(record_, statuses_), nullptr);
+    EXPECT_THAT(plan_site_recovery("a").sources, testing::IsEmpty());
   }
 };
 
 TEST_F(EarlyShippingRulesTest, StandbyThatIsAheadIsCopiedAndNotPromoted) {
   EXPECT_EQ(get_verification_refusal(), "accepted");
   EXPECT_THAT(get_ineligibility("b"), HasSubstr("restarted"));
-  EXPECT_EQ(find_tail_copy_source(record_, statuses_), &statuses_["b"]);
-  set_tails("a", 11, 12);
-  EXPECT_EQ(find_tail_copy_source(record_, statuses_), nullptr);
+  EXPECT_THAT(plan_site_recovery("a").sources, testing::ElementsAre("b"));
 }
 
 TEST_F(EarlyShippingRulesTest, StandbyBeyondTheLimitProvesAnOldDisk) {

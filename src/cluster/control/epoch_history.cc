@@ -1,8 +1,12 @@
 #include "cluster/control/epoch_history.h"
 
+#include "cluster/control/branch_rules.h"
 #include "cluster/control/early_shipping_rules.h"
+#include "cluster/control/grantor_selection.h"
 #include "cluster/control/kept_file.h"
 #include "cluster/control/kept_protection.h"
+#include "cluster/control/protection_terms.h"
+#include "cluster/control/recovery_plan.h"
 #include "cluster/control/standby_selection.h"
 #include "common/base/mutation.h"
 #include "common/protocol/stream_positions.h"
@@ -18,7 +22,7 @@ tl::unexpected<Error> make_history_refusal(const ClusterRecord& record, const st
   return make_error(
       ErrorCode::kConflict,
       "site {0} needs epochs that the history no longer holds: first_epoch={1}; save its redo with "
-      "`redoguard redo dump` and run `redoguard seed {0} --discard-data`",
+      "`redoguard redo dump --include-void` and run `redoguard seed {0} --discard-data`",
       site, record.get_first_epoch());
 }
 
@@ -71,15 +75,15 @@ ScnVector find_acknowledged_vector(const ClusterRecord& record, const SiteStatus
   const bool was_standby_at_restart = record.history.back().promotion.reason == PromotionReason::kRestart &&
                                       configuration.restart_protected_scn &&
                                       configuration.synchronous_site == site;
-  const auto standby = std::ranges::find(record.replaced_standbys, site, &ReplacedStandby::site);
+  const ProtectionTerm* term = find_last_ended_term(record, site);
   ScnVector acknowledged;
   Scn previous_last_scn;
   for (EpochCut cut : configuration.cuts) {
     // Versions count from the start SCN of their epoch.
     const bool was_standby =
         was_standby_at_restart ||
-        (standby != record.replaced_standbys.end() &&
-         previous_last_scn.value < std::max<uint64_t>(standby->end_term / kEpochScnGap * kEpochScnGap, 1));
+        (term != nullptr &&
+         previous_last_scn.value < std::max<uint64_t>(term->id / kEpochScnGap * kEpochScnGap, 1));
     previous_last_scn = cut.get_last_scn();
     if (!was_standby && record.get_epoch(cut.epoch).promotion.target != site) continue;
     clamp_cut(cut, {{}, target.get_tails(), target.get_durable_vector()});
@@ -156,8 +160,16 @@ ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTop
   EpochRecord epoch{*std::exchange(next.promotion, {}), limiting_tail.scn, limiting_tail.time};
   Promotion& promotion = epoch.promotion;
   promotion.storage_start_id = target.storage.view.storage_start_id;
+  promotion.keeps_durable_vector =
+      promotion.is_lossless || promotion.abandons_epochs ||
+      plan_recovery(record, sites, statuses, promotion.target).has_protected_commits;
 
-  EpochCut cut{{}, target.get_tails(), get_consistent_vector(record, promotion.target, statuses)};
+  // An unfinished copy of an earlier promotion says nothing about a standby that has caught up since.
+  EpochCut cut{{},
+               target.get_tails(),
+               promotion.is_lossless && target.is_verified()
+                   ? target.get_durable_vector()
+                   : get_consistent_vector(record, promotion.target, statuses)};
   if (!promotion.keeps_durable_vector || is_mutation_enabled(Mutation::kCutSynchronousStandbyAtWatermark)) {
     epoch.complete_scn = find_complete_scn(target);
     cut.kept = ScnVector::make_uniform(epoch.complete_scn, configuration.stream_count);
@@ -186,22 +198,24 @@ ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTop
     configuration.restart_protected_scn.reset();
   if (!record.is_restart_pending()) configuration.is_degraded = false;
   configuration.version = select_start_scn(record, sites, target);
+  if (!promotion.is_lossless) begin_branch(next.branch, sites, promotion.target);
   configuration.primary_site = promotion.target;
   configuration.protection_mode = promotion.protection_mode;
   configuration.switchover_target.clear();
+  next.storage_off_sites.clear();
   next.history.push_back(std::move(epoch));
+  next.standby_sites = get_standby_sites(record);
   if (record.promotion->reason == PromotionReason::kSwitchover) {
     configuration.synchronous_site = record.configuration.primary_site;
-    next.is_standby_provisional = false;
-    next.preferred_standby.clear();
+    next.allows_unlisted_standby = false;
   } else if (configuration.primary_site != record.configuration.primary_site) {
     configuration.synchronous_site = select_synchronous_site(next, sites, statuses);
-    next.is_standby_provisional = true;
-    next.preferred_standby = record.configuration.primary_site;
+    next.allows_unlisted_standby = true;
     // Waiting for a site that cannot protect commits would only add the downgrade timeout to the takeover.
     configuration.is_degraded = configuration.protection_mode == ProtectionMode::kMaximumAvailability &&
                                 !check_standby_candidate(next, configuration.synchronous_site, statuses);
   }
+  next.grantor_start_id = select_grantor(next, statuses);
   return next;
 }
 
@@ -271,7 +285,7 @@ Result<FollowPlan> plan_following(const ClusterRecord& record, const std::string
   return plan;
 }
 
-bool can_follow_unaided(const ClusterRecord& record, const std::string& site, const SiteStatus& status) {
+bool can_adopt_epoch(const ClusterRecord& record, const std::string& site, const SiteStatus& status) {
   const Result<FollowPlan> plan = plan_following(record, site, status);
   return plan && !plan->needs_export && !plan->needs_rewind;
 }
@@ -281,11 +295,6 @@ bool can_rejoin_automatically(const ClusterRecord& record, const std::string& si
   if (status.is_empty() || status.is_in_epoch_of(record)) return false;
   const Result<FollowPlan> plan = plan_following(record, site, status);
   return plan && plan->is_export_automatic;
-}
-
-bool is_automatic_export_due(const ClusterRecord& record, const std::string& site, const SiteStatus& status) {
-  return status.control.exported_epoch_id != record.get_epoch_id() &&
-         can_rejoin_automatically(record, site, status);
 }
 
 std::vector<EpochCut> list_cuts_with_void_redo(const ClusterRecord& record, const std::string& site,

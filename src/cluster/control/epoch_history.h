@@ -30,14 +30,11 @@ struct FollowPlan {
                                                 const SiteStatus& status);
 
 // Whether the site needs no export, rewind or seed.
-[[nodiscard]] bool can_follow_unaided(const ClusterRecord& record, const std::string& site,
-                                      const SiteStatus& status);
+[[nodiscard]] bool can_adopt_epoch(const ClusterRecord& record, const std::string& site,
+                                   const SiteStatus& status);
 // Whether the site needs an export, and may make it without the operator.
 [[nodiscard]] bool can_rejoin_automatically(const ClusterRecord& record, const std::string& site,
                                             const SiteStatus& status);
-// Whether it has not made that export yet.
-[[nodiscard]] bool is_automatic_export_due(const ClusterRecord& record, const std::string& site,
-                                           const SiteStatus& status);
 // The cuts of the forced promotions of `site` in the history of `record` that may void redo which it retains.
 [[nodiscard]] std::vector<EpochCut> list_cuts_with_void_redo(const ClusterRecord& record,
                                                              const std::string& site,

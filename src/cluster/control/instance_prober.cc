@@ -15,7 +15,7 @@ InstanceProber::InstanceProber(EventLoop& loop, const InstanceIdentity& identity
       [&server](ProbeInstance, auto responder) { server.send_response(responder, EmptyResponse{}); });
   const auto create_link = [&](const Address& address) {
     Link link{std::make_unique<RpcClient>(loop, address),
-              {link_timeout, 2 * kInstanceProbeInterval, loop.get_time()}};
+              {link_timeout, kInstanceProbeInterval, loop.get_time()}};
     link.detector.record_failure();
     return link;
   };
@@ -38,7 +38,7 @@ InstanceProber::InstanceProber(EventLoop& loop, const InstanceIdentity& identity
 // either end.
 template <typename Request>
 void InstanceProber::send_probe(Link& link, uint64_t max_round_count) {
-  link.detector.count_silence(loop_.get_time());
+  link.detector.advance_timeout(loop_.get_time());
   const auto on_response = [this, &link, max_round_count,
                             round = round_count_](const Result<EmptyResponse>& response) {
     if (response && round_count_ - round <= max_round_count) link.detector.record_progress(loop_.get_time());
@@ -51,13 +51,17 @@ void InstanceProber::send_probes() {
   constexpr uint64_t kMaxInstanceRoundCount = 1;
   constexpr uint64_t kConnectionRoundCount = failure_timing::kInstanceLinkTimeout / kInstanceProbeInterval;
   timer_->start_after(kInstanceProbeInterval);
-  ++round_count_;
+  // A loop that is short of CPU time also sends its probes and reads their answers late.
+  const TimePoint now = loop_.get_time();
+  if (now - std::exchange(round_time_, now) <= kInstanceProbeInterval * 3 / 2) ++round_count_;
   for (auto& [instance, link] : links_) send_probe<ProbeInstance>(link, kMaxInstanceRoundCount);
   for (auto& [site, links] : site_links_) {
     send_probe<ProbeIngest>(links.ingest);
-    const bool needs_relay = links.ingest.detector.has_failed() && round_count_ > kConnectionRoundCount;
+    // The relays must have answered by the time that the direct link counts as failed.
+    const bool needs_relay = links.ingest.detector.get_silence() > kInstanceProbeInterval * 3 / 2 &&
+                             round_count_ > kConnectionRoundCount;
     for (Link& link : links.instances)
-      needs_relay ? send_probe<ProbeInstance>(link) : link.detector.record_failure();
+      needs_relay ? send_probe<ProbeIngest>(link) : link.detector.record_failure();
   }
 }
 

@@ -41,7 +41,8 @@ class InstanceProber {
   InstanceId instance_;
   std::map<InstanceId, Link> links_;
   std::map<std::string, SiteLinks> site_links_;
-  uint64_t round_count_ = 0;
+  uint64_t round_count_ = 0;  // Excludes the rounds that started late.
+  TimePoint round_time_;
   std::unique_ptr<Timer> timer_;
 };
 

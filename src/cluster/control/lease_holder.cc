@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/control/messages.h"
+#include "cluster/control/standby_selection.h"
 #include "common/protocol/status_messages.h"
 
 namespace redoguard {
@@ -25,6 +26,16 @@ LeaseHolder::LeaseHolder(EventLoop& loop, const InstanceIdentity& identity, cons
       on_change_(std::move(on_change)),
       holder_id_(loop.generate_random()),
       poll_timer_(loop.create_timer([this] { poll_if_outdated(); })),
+      expiry_timer_(loop.create_timer([this] { log_expiry(); })),
+      grant_holder_(loop, identity, settings,
+                    {[this] { return find_grant_source(); }, [this] { return is_lease_needed(); },
+                     [this] {
+                       // A grant is shorter than a lease in the store, and so rarely changes the deadline.
+                       if (!is_lease_needed() || get_deadline() > deadline_) on_change_();
+                     },
+                     [this] {
+                       if (deadline_ < renewal_time_ + settings_.write_lease_duration) timer_.notify_waiter();
+                     }}),
       clients_(loop),
       timer_(loop) {
   tasks_.start_task(run_lease_loop());
@@ -46,19 +57,53 @@ bool LeaseHolder::can_renew_lease() const {
   return is_lease_needed() && stored && !stored->promotion &&
          stored->get_epoch_id() == observer_.get_newest_record()->get_epoch_id() &&
          includes_record(*observer_.get_newest_record(), *stored) &&
-         (holds_stored_lease() || (observer_.are_peers_current() && observer_.list_forks().empty()));
+         (has_current_key() || (observer_.are_peers_current() && observer_.list_forks().empty()));
+}
+
+std::optional<GrantHolder::Source> LeaseHolder::find_grant_source() const {
+  const ClusterRecord& record = *observer_.get_newest_record();
+  const ClusterConfiguration& configuration = record.configuration;
+  const std::optional<ClusterRecord>& stored = observer_.get_snapshot().record;
+  const bool is_store_forked = stored && stored->configuration.database_id == configuration.database_id &&
+                               !includes_record(record, *stored);
+  if (record.is_detached || record.grantor_start_id == 0 || !configuration.requires_standby() ||
+      member_.has_stalled_loop() || is_store_forked ||
+      (loop_.get_time() >= get_deadline() &&
+       !(observer_.are_peers_current() && observer_.list_forks().empty()))) {
+    return std::nullopt;
+  }
+  TimePoint max_deadline = TimePoint::max();
+  if (record.isolation_timeout != Duration::zero()) {
+    if (epoch_id_ != record.get_epoch_id()) return std::nullopt;
+    max_deadline = renewal_time_ + record.isolation_timeout;
+    if (loop_.get_time() >= max_deadline) return std::nullopt;
+  }
+  return GrantHolder::Source{configuration.synchronous_site, record.grantor_start_id,
+                             configuration.protection_term, max_deadline};
+}
+
+// A lease in the store delays a failover until it expires. Without it, the loss of the standby pauses reads
+// until the store answers, which takes an election if its leader was on that site. So it is given up only
+// with a second listed standby, or if the operator has asked for an earlier failover.
+bool LeaseHolder::can_rely_on_grants() const {
+  return grant_holder_.get_series_duration() >= settings_.write_lease_duration &&
+         (settings_.failover_timeout < settings_.write_lease_duration ||
+          list_listed_standbys(*observer_.get_newest_record()).size() > 1);
 }
 
 // Without a release, the standby would take a member for one that cannot reach the store, and wait for it.
 bool LeaseHolder::has_lease_expired_in_stall() const {
-  return member_.is_member() && member_.has_stalled_loop() && loop_.get_time() >= last_deadline_;
+  return member_.is_member() && member_.has_stalled_loop() &&
+         loop_.get_time() >= renewal_time_ + settings_.write_lease_duration;
 }
 
 TimePoint LeaseHolder::get_deadline() const {
   if (!is_lease_needed()) return {};
   const ClusterRecord& record = *observer_.get_newest_record();
   if (record.is_detached) return member_.get_membership_deadline();
-  return epoch_id_ == record.get_epoch_id() ? deadline_ : TimePoint{};
+  // The term is that of the membership lease, so a promotion can rely on the terms that storage has ended.
+  return std::max(epoch_id_ == record.get_epoch_id() ? deadline_ : TimePoint{},
+                  grant_holder_.get_deadline(member_.get_last_view().record.configuration.protection_term));
 }
 
 void LeaseHolder::update_role() {
@@ -66,7 +111,9 @@ void LeaseHolder::update_role() {
   const uint64_t version = record ? record->configuration.version : 0;
 
   const std::tuple role(is_lease_needed(), member_.is_coordinator(), version);
-  if (std::exchange(role_, role) != role) timer_.notify_waiter();
+  if (std::exchange(role_, role) == role) return;
+  timer_.notify_waiter();
+  grant_holder_.update_role();
 }
 
 void LeaseHolder::expect_revision(uint64_t revision) {
@@ -93,6 +140,16 @@ void LeaseHolder::notify_standby() {
   if (members.empty()) return;
   RpcClient& client = clients_.get_client({standby->first, members.front().instance, Service::kAgent});
   if (client.get_queued_size() < kKibibyte) client.send_notification(LeaseChanged{get_own_lease().revision});
+}
+
+void LeaseHolder::log_expiry() const {
+  if (deadline_ == TimePoint{} || !is_lease_needed()) return;
+  if (loop_.get_time() < get_deadline()) {
+    return spdlog::warn("only the synchronous standby grants the write lease: etcd_silence_ms={}",
+                        observer_.get_store_downtime() / 1ms);
+  }
+  spdlog::warn("the write lease has expired: renewal_timeout_count={} etcd_silence_ms={}", timeout_count_,
+               observer_.get_store_downtime() / 1ms);
 }
 
 const ClusterObserver::ObservedLease& LeaseHolder::get_own_lease() const {
@@ -156,7 +213,10 @@ Task<> LeaseHolder::run_lease_loop() {
 
 Task<Result<bool>> LeaseHolder::renew_lease() {
   const ClusterObserver::StoreSnapshot& snapshot = observer_.get_snapshot();
-  const WriteLease lease{snapshot.record->get_epoch_id(), holder_id_, false};
+  // The key becomes idle only after the last lease that the log may know of has ended.
+  const bool extends_deadline = !can_rely_on_grants();
+  const WriteLease lease{snapshot.record->get_epoch_id(), holder_id_, false,
+                         !extends_deadline && loop_.get_time() >= last_deadline_};
   // The lease counts from before the request, so it ends before any observer of the write thinks so.
   const TimePoint start_time = loop_.get_time();
   const TimePoint deadline = start_time + settings_.write_lease_duration;
@@ -170,7 +230,8 @@ Task<Result<bool>> LeaseHolder::renew_lease() {
                            {{key, encode_control_value(lease)}}};
   // Commits wait for an acquisition, so it does not wait for other instances. After a failed renewal,
   // `lease_revision` may be outdated, which would fail their renewals too.
-  const bool is_combined = holds_stored_lease() && epoch_id_ == lease.epoch_id && was_last_renewal_applied_;
+  const bool is_combined = (extends_deadline ? holds_stored_lease() : has_current_key()) &&
+                           epoch_id_ == lease.epoch_id && was_last_renewal_applied_;
   auto task = observer_.execute_transaction(
       std::move(renewal), is_combined ? renewal_store_ : observer_.get_store(), get_renewal_timeout());
   const Result<bool> is_applied = co_await task;
@@ -189,9 +250,15 @@ Task<Result<bool>> LeaseHolder::renew_lease() {
       *is_applied || (is_first_attempt && observed.revision > lease_revision &&
                       observed.lease.holder_id == holder_id_ && !observed.lease.is_released);
   if (!was_last_renewal_applied_) co_return false;
-  if (!holds_stored_lease()) spdlog::info("acquired the write lease");
-  epoch_id_ = lease.epoch_id;
-  deadline_ = last_deadline_ = deadline;
+  if (!has_current_key()) {
+    // After a pause of this process, the response can precede the timer.
+    if (expiry_timer_->is_scheduled()) log_expiry();
+    spdlog::info("acquired the write lease");
+  }
+  if (std::exchange(epoch_id_, lease.epoch_id) != lease.epoch_id) deadline_ = {};
+  renewal_time_ = start_time;
+  if (extends_deadline) deadline_ = last_deadline_ = deadline;
+  expiry_timer_->start_after(std::max(deadline - loop_.get_time(), Duration::zero()));
   on_change_();
   notify_standby();
   co_return true;
@@ -199,6 +266,7 @@ Task<Result<bool>> LeaseHolder::renew_lease() {
 
 Task<Result<bool>> LeaseHolder::release_lease() {
   deadline_ = {};
+  was_last_renewal_applied_ = false;
   on_change_();
   // The writer answers after it has processed the state without a lease. A new primary may acknowledge a
   // write as soon as the release is stored, and this instance must not serve a read that misses it.

@@ -1,11 +1,13 @@
 #pragma once
 
 #include "cluster/control/cluster_observer.h"
+#include "cluster/control/grant_holder.h"
 #include "cluster/control/site_member.h"
 
 namespace redoguard {
 
-// Acquires, renews and releases one instance's write lease. Polls the configuration store otherwise.
+// One instance's write lease, which holds while its key in the configuration store or its grant does.
+// Acquires, renews and releases that key, and polls the store otherwise.
 class LeaseHolder {
  public:
   // `on_change` runs when the deadline changes.
@@ -18,12 +20,19 @@ class LeaseHolder {
   // Polls soon unless the snapshot has `revision`, but at most once per store_poll_interval.
   void expect_revision(uint64_t revision);
   [[nodiscard]] TimePoint get_deadline() const;
-  // The lease is held in the store, not only by virtue of a detached record.
+  // The lease is held in the store, not only by virtue of a grant or a detached record.
   [[nodiscard]] bool holds_stored_lease() const { return loop_.get_time() < deadline_; }
+  // A renewal, possibly of an idle key, has succeeded within the last lease duration.
+  [[nodiscard]] bool has_current_key() const {
+    return !get_own_lease().lease.is_released &&
+           loop_.get_time() < renewal_time_ + settings_.write_lease_duration;
+  }
 
  private:
   [[nodiscard]] bool is_lease_needed() const;
   [[nodiscard]] bool can_renew_lease() const;
+  [[nodiscard]] std::optional<GrantHolder::Source> find_grant_source() const;
+  [[nodiscard]] bool can_rely_on_grants() const;
   [[nodiscard]] bool has_lease_expired_in_stall() const;
   [[nodiscard]] const ClusterObserver::ObservedLease& get_own_lease() const;
   [[nodiscard]] Duration get_poll_interval() const;
@@ -31,6 +40,7 @@ class LeaseHolder {
   [[nodiscard]] Duration get_renewal_timeout() const;
   void poll_if_outdated();
   void notify_standby();
+  void log_expiry() const;
   Task<> run_lease_loop();
   Task<Result<bool>> renew_lease();
   Task<Result<bool>> release_lease();
@@ -47,6 +57,7 @@ class LeaseHolder {
   uint64_t epoch_id_ = 0;  // The epoch that `deadline_` belongs to.
   TimePoint deadline_;
   TimePoint last_deadline_;  // A release does not reset it, because the log may not have seen the release.
+  TimePoint renewal_time_;   // When the last successful renewal started.
   uint64_t max_condition_revision_ = 0;  // The highest revision of the own key that a renewal has required.
   bool was_last_renewal_applied_ = false;
   Duration renewal_latency_{};             // Of the last renewal that was answered.
@@ -55,6 +66,8 @@ class LeaseHolder {
   TimePoint request_time_;                 // When the last request to the store started.
   uint64_t expected_revision_ = 0;
   std::unique_ptr<Timer> poll_timer_;
+  std::unique_ptr<Timer> expiry_timer_;
+  GrantHolder grant_holder_;
   RpcPool clients_;
   InterruptibleTimer timer_;
   TaskScope tasks_;

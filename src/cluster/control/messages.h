@@ -59,6 +59,16 @@ struct ChangeProtection {
   static constexpr uint16_t kType = 503;
   using Response = EmptyResponse;
   ProtectionMode mode = ProtectionMode::kMaximumProtection;
+  std::string synchronous_site;            // Empty keeps the current one, and the list.
+  std::vector<std::string> standby_sites;  // Includes `synchronous_site`. Empty lists only that site.
+};
+
+// To the primary.
+struct ChangeMaintenance {
+  static constexpr uint16_t kType = 760;
+  using Response = EmptyResponse;
+  MaintenanceEntry entry;  // An existing entry of the site is kept.
+  bool is_in_maintenance = false;
   std::string synchronous_site;  // Empty keeps the current one.
 };
 

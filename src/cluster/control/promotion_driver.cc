@@ -2,9 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/control/early_shipping_rules.h"
 #include "cluster/control/tail_copier.h"
+#include "common/base/mutation.h"
 #include "common/protocol/early_shipping_messages.h"
+#include "common/protocol/stream_positions.h"
 
 namespace redoguard {
 namespace {
@@ -20,11 +21,12 @@ bool is_undecided(const Result<>& outcome) {
   return !outcome && outcome.error().code == ErrorCode::kUnavailable;
 }
 
-// The target of such a promotion is a returning standby.
-bool needs_previous_standby(const ClusterRecord& record, const SiteStatus& target) {
-  const Promotion& promotion = *record.promotion;
-  return promotion.is_lossless && promotion.is_failover() &&
-         !has_passed_barrier(record.configuration, promotion.target, target);
+std::vector<std::string> list_other_sites(const RoleInputs& inputs) {
+  std::vector<std::string> sites;
+  for (const auto& [site, status] : inputs.statuses) {
+    if (site != inputs.site) sites.push_back(site);
+  }
+  return sites;
 }
 
 void add_unknown_records(RoleInputs& inputs, const StartFailover& request) {
@@ -62,11 +64,13 @@ Result<ClusterRecord> PromotionDriver::plan_requested_failover(const RoleInputs&
                                                                const StartFailover& request) {
   // An answer from before the operator switched a site off must not contradict the operator.
   const TimePoint now = context_.loop.get_time();
-  if (!last_request_time_ || now - *last_request_time_ > context_.settings.peer_timeout)
+  const bool is_new_statement =
+      std::exchange(requested_sites_off_, request.options.sites_off) != request.options.sites_off;
+  if (is_new_statement || !last_request_time_ || now - *last_request_time_ > context_.settings.peer_timeout)
     first_request_time_ = now;
   last_request_time_ = now;
   if (!context_.observer.are_peers_current() ||
-      (!request.options.sites_off.empty() &&
+      ((!request.options.sites_off.empty() || !request.options.storage_off_sites.empty()) &&
        !context_.observer.are_peers_polled_since(first_request_time_))) {
     return make_error(ErrorCode::kUnavailable, "the other sites have not been polled yet");
   }
@@ -90,6 +94,7 @@ Result<ClusterRecord> PromotionDriver::plan_requested_failover(const RoleInputs&
     }
   }
   next->promotion->id = context_.loop.generate_random();
+  grant_fence_.record_statement(next->promotion->id, first_request_time_);
   next->promotion->requested_time = context_.loop.get_wall_time();
   return next;
 }
@@ -125,7 +130,7 @@ Task<Result<EpochRecord>> PromotionDriver::preview_manual_failover(RoleInputs in
     if (!response) co_return make_error(ErrorCode::kUnavailable, "{}", response.error().message);
   }
   if (!next->promotion) co_return next->history.back();
-  co_return begin_epoch(*next, context_.identity.sites, inputs.statuses).history.back();
+  co_return plan_epoch(*next, inputs.statuses).history.back();
 }
 
 Task<StepResult> PromotionDriver::start_switchover(const RoleInputs& inputs, bool is_dry_run) {
@@ -154,11 +159,11 @@ Task<StepResult> PromotionDriver::start_switchover(const RoleInputs& inputs, boo
 
 ClusterRecord PromotionDriver::plan_lossless_promotion(const RoleInputs& inputs, PromotionReason reason) {
   ClusterRecord next = inputs.record;
+  next.storage_off_sites.clear();
   next.promotion = Promotion{.id = context_.loop.generate_random(),
                              .target = inputs.site,
                              .reason = reason,
                              .is_lossless = true,
-                             .keeps_durable_vector = true,
                              .storage_start_id = inputs.get_own_status().storage.view.storage_start_id,
                              .protection_mode = next.configuration.protection_mode,
                              .requested_time = context_.loop.get_wall_time()};
@@ -172,7 +177,7 @@ Task<StepResult> PromotionDriver::start_restart(const RoleInputs& inputs) {
   if (!context_.observer.are_peers_polled_since(context_.member.get_join_time())) {
     co_return context_.settings.retry_interval;
   }
-  const Result<> disk = check_primary_disk(inputs.record, inputs.statuses);
+  const Result<> disk = check_disk_current(inputs.record, inputs.site, inputs.statuses);
   if (!disk) co_return tl::unexpected(disk.error());
   const PromotionEvidence evidence = collect_evidence(inputs, inputs.statuses);
   const Result<> verdict = check_lossless_promotion(evidence, inputs.site, PromotionReason::kRestart);
@@ -183,16 +188,38 @@ Task<StepResult> PromotionDriver::start_restart(const RoleInputs& inputs) {
 }
 
 // The sites' own coordinators make the same change, but a site may have no running instance.
-Task<Result<SiteStatuses>> PromotionDriver::fence_other_sites(const RoleInputs& inputs) {
+Task<Result<SiteStatuses>> PromotionDriver::fence_sites(const RoleInputs& inputs,
+                                                        std::vector<std::string> sites) {
   SiteStatuses statuses;
   statuses.emplace(inputs.site, inputs.get_own_status());
-  for (const auto& entry : inputs.statuses) {
-    const std::string& site = entry.first;
-    if (site == inputs.site) continue;
+  for (const std::string& site : sites) {
     Result<std::optional<SiteStatus>> status =
         co_await context_.clients.fence_site(site, inputs.record, context_.settings.peer_timeout);
     if (!status) co_return tl::unexpected(status.error());
-    if (*status) statuses.emplace(site, std::move(**status));
+    if (!*status) continue;
+    (*status)->round_trip = context_.observer.get_peers().at(site).round_trip;
+    statuses.emplace(site, std::move(**status));
+  }
+  co_return statuses;
+}
+
+Task<Result<SiteStatuses>> PromotionDriver::fence_consulted_sites(const RoleInputs& inputs) {
+  const std::vector<SiteTopology>& sites = context_.identity.sites;
+  const RecoveryPlan plan = plan_recovery(inputs.record, sites, inputs.statuses, inputs.site);
+  // Any site that is ahead of a restarted primary shows that its disk is old.
+  const bool consults_all = inputs.record.is_restart_pending() || plan.compares_all_sites;
+  const std::vector<std::string> consulted_sites = consults_all ? list_other_sites(inputs) : plan.sources;
+  const Result<SiteStatuses> statuses = co_await fence_sites(inputs, consulted_sites);
+  if (!statuses || !plan_recovery(inputs.record, sites, *statuses, inputs.site).compares_all_sites)
+    co_return statuses;
+  // Otherwise a site could get an old disk after its fence, and the only copy of a commit before the next
+  // one.
+  for (const auto& entry : *statuses) {
+    const Result<SiteStatus> status =
+        co_await context_.clients.fetch_site_status(entry.first, context_.settings.peer_timeout);
+    if (!status || status->storage.view.storage_start_id != entry.second.storage.view.storage_start_id)
+      co_return make_error(ErrorCode::kUnavailable,
+                           "the storage of site {} stopped during the comparison of disks", entry.first);
   }
   co_return statuses;
 }
@@ -236,7 +263,24 @@ StoreTransaction PromotionDriver::plan_expired_lease_release(const ClusterRecord
   return release;
 }
 
+void PromotionDriver::record_tail_times(const SiteStatus& status) {
+  for (StreamIndex stream = 0; stream < status.storage.streams.size(); ++stream)
+    tail_times_[stream].set_time(status.storage.streams[stream].tail.time, context_.loop.get_time());
+}
+
+ClusterRecord PromotionDriver::plan_epoch(const ClusterRecord& record, const SiteStatuses& statuses) {
+  ClusterRecord next = begin_epoch(record, context_.identity.sites, statuses);
+  const SiteStatus& status = statuses.at(next.configuration.primary_site);
+  record_tail_times(status);
+  const TimePoint now = context_.loop.get_time();
+  WallTime& time = next.history.back().complete_time;
+  time = std::min(
+      time, tail_times_[status.get_limiting_stream()].get_valid_time(now, context_.loop.get_wall_time()));
+  return next;
+}
+
 Task<StepResult> PromotionDriver::monitor_primary(const RoleInputs& inputs) {
+  record_tail_times(inputs.get_own_status());
   if (StoreTransaction release = plan_expired_lease_release(inputs.record); !release.writes.empty()) {
     auto task = context_.observer.execute_transaction(std::move(release));
     const Result<bool> is_applied = co_await task;
@@ -246,7 +290,8 @@ Task<StepResult> PromotionDriver::monitor_primary(const RoleInputs& inputs) {
   }
   const TimePoint now = context_.loop.get_time();
   if (!context_.settings.is_automatic_failover_enabled || inputs.record.is_detached ||
-      !check_takeover(inputs.record, inputs.site, inputs.statuses)) {
+      inputs.site == inputs.record.configuration.primary_site ||
+      !plan_recovery(inputs.record, context_.identity.sites, inputs.statuses, inputs.site).completeness) {
     eligible_time_.reset();
     co_return context_.get_idle_delay();
   }
@@ -259,7 +304,17 @@ Task<StepResult> PromotionDriver::monitor_primary(const RoleInputs& inputs) {
   if (!context_.is_stored(inputs.record)) co_return context_.get_idle_delay();
   const Duration remaining_time = context_.observer.get_remaining_lease_time();
   if (remaining_time > Duration::zero()) co_return std::min(remaining_time, context_.get_idle_delay());
-  if (!has_primary_failed(inputs, eligible_time)) co_return context_.get_idle_delay();
+  const Result<WriteGrantAge> grant = co_await context_.clients.send_storage_request(
+      inputs.site, GetWriteGrantAge{}, context_.settings.storage_timeout);
+  if (!grant) co_return get_step_result(grant);
+  // The snapshot may have changed meanwhile.
+  if (context_.observer.get_remaining_lease_time() > Duration::zero())
+    co_return context_.settings.retry_interval;
+  if (!has_primary_failed(inputs, eligible_time, grant->age)) {
+    const Duration timeout = context_.settings.failover_timeout;
+    co_return grant->age < timeout ? std::min(timeout - grant->age, context_.get_idle_delay())
+                                   : context_.settings.retry_interval;
+  }
   // The eligibility of a restarted site rests on the tails of the others, which must not be outdated.
   if (!inputs.get_own_status().is_verified() && !context_.observer.are_peers_polled_since(eligible_time)) {
     co_return context_.get_idle_delay();
@@ -278,16 +333,18 @@ Task<StepResult> PromotionDriver::monitor_primary(const RoleInputs& inputs) {
 
 bool PromotionDriver::has_recent_poll(const std::string& site) const {
   return context_.observer.get_peers().at(site).poll_start_time >=
-         context_.loop.get_time() - context_.settings.write_lease_duration * 3 / 4;
+         context_.loop.get_time() -
+             std::min(context_.settings.write_lease_duration, context_.settings.failover_timeout) * 3 / 4;
 }
 
-// No write lease is held. Safety needs nothing more; the rest avoids needless failovers.
-bool PromotionDriver::has_primary_failed(const RoleInputs& inputs, TimePoint eligible_time) const {
+// No write lease is held in the store. Safety needs nothing more; the rest avoids needless failovers.
+bool PromotionDriver::has_primary_failed(const RoleInputs& inputs, TimePoint eligible_time,
+                                         Duration grant_age) const {
   const ClusterObserver& observer = context_.observer;
   const ClusterObserver::StoreSnapshot& snapshot = observer.get_snapshot();
   const Duration lease_duration = context_.settings.write_lease_duration;
   const TimePoint now = context_.loop.get_time();
-  if (!observer.are_peers_current()) return false;
+  if (!observer.are_peers_current() || grant_age < kWriteGrantWaitTime) return false;
   if (inputs.record.promotion && !inputs.record.is_restart_pending() &&
       now - snapshot.record_change_time < context_.settings.switchover_timeout) {
     return false;
@@ -301,9 +358,10 @@ bool PromotionDriver::has_primary_failed(const RoleInputs& inputs, TimePoint eli
   };
   TimePoint activity_time = observation_start;
   for (const auto& observed : snapshot.leases) activity_time = std::max(activity_time, observed.change_time);
-  // Leases also expire while the store elects a leader.
+  // Leases also expire while the store elects a leader, and grants during a short stall.
   if (std::ranges::none_of(snapshot.leases, is_just_released) &&
-      (now - observation_start < lease_duration || observer.get_store_uptime() < lease_duration / 2)) {
+      (now - observation_start < lease_duration || grant_age < context_.settings.failover_timeout ||
+       observer.get_store_uptime() < lease_duration / 2)) {
     return false;
   }
 
@@ -385,18 +443,26 @@ Task<StepResult> PromotionDriver::continue_switchover(const RoleInputs& inputs) 
   co_return co_await task;
 }
 
-Task<StepResult> PromotionDriver::copy_tails(const RoleInputs& inputs, const SiteStatus& source) {
-  const Result<> outcome = co_await copy_standby_tails(context_, inputs, source);
+Task<StepResult> PromotionDriver::copy_tails(const RoleInputs& inputs, std::string source_site,
+                                             const SiteStatus& source) {
+  const Result<> outcome = co_await copy_site_tails(context_, inputs, source_site, source);
   if (outcome) co_return Duration::zero();
-  const std::string failure =
-      fmt::format("cannot copy the redo that only site {} holds: {}",
-                  inputs.record.configuration.synchronous_site, outcome.error().message);
+  const Error failure{ErrorCode::kUnavailable, fmt::format("cannot copy the redo that only site {} holds: {}",
+                                                           source_site, outcome.error().message)};
   if (inputs.record.is_restart_pending())
-    co_return add_promotion_advice(collect_evidence(inputs, inputs.statuses), inputs.site,
-                                   {ErrorCode::kUnavailable, failure});
-  spdlog::warn("{}", failure);
+    co_return add_promotion_advice(collect_evidence(inputs, inputs.statuses), inputs.site, failure);
+  if (inputs.record.promotion->is_lossless) co_return co_await cancel_promotion(inputs, failure);
+  spdlog::warn("{}", failure.message);
   uncopied_promotion_id_ = inputs.record.promotion->id;
   co_return Duration::zero();
+}
+
+Task<StepResult> PromotionDriver::cancel_promotion(const RoleInputs& inputs, Error cause) {
+  if (inputs.record.is_detached && inputs.record.configuration.primary_site != inputs.site)
+    co_return tl::unexpected(std::move(cause));
+  spdlog::warn("cancelling the promotion: {}", cause.message);
+  auto task = context_.commit_record(inputs, cancel_role_change(inputs.record));
+  co_return co_await task;
 }
 
 Task<StepResult> PromotionDriver::continue_promotion(const RoleInputs& inputs) {
@@ -407,61 +473,61 @@ Task<StepResult> PromotionDriver::continue_promotion(const RoleInputs& inputs) {
   }
   // Closing this site stops the acknowledgements that need it. Reads on the old primary stop only with its
   // leases, and must stop before the new primary acknowledges a write.
+  if (!record.is_detached && !context_.is_stored(record)) co_return context_.get_idle_delay();
+  const Result<Duration> grant_time = co_await grant_fence_.fence_live_terms(inputs);
+  if (!grant_time && grant_time.error().code == ErrorCode::kConflict && context_.observer.are_peers_current())
+    co_return co_await cancel_promotion(inputs, grant_time.error());
+  if (grant_time != Duration::zero())
+    co_return grant_time.map(
+        [&](Duration time) { return std::min(time, context_.settings.retry_interval / 4); });
   if (!record.is_detached) {
     if (!context_.is_stored(record)) co_return context_.get_idle_delay();
     const Duration remaining_time = context_.observer.get_remaining_lease_time();
     if (remaining_time > Duration::zero()) co_return std::min(remaining_time, context_.get_idle_delay());
   }
 
+  const Promotion& promotion = *record.promotion;
+  // A switchover has shown before its start that this site holds all redo.
+  const bool needs_sources = promotion.is_lossless && promotion.reason != PromotionReason::kSwitchover;
   Result<SiteStatuses> statuses = inputs.statuses;
   Result<> validity;
-  if (record.is_restart_pending()) {
-    statuses = co_await fence_other_sites(inputs);
-    if (!statuses) co_return tl::unexpected(statuses.error());
-    validity =
-        check_lossless_promotion(collect_evidence(inputs, *statuses), inputs.site, PromotionReason::kRestart);
-    if (is_undecided(validity)) co_return get_step_result(validity);
-  } else if (record.promotion->storage_start_id != status.storage.view.storage_start_id) {
+  if (!record.is_restart_pending() && promotion.storage_start_id != status.storage.view.storage_start_id) {
     // The disk may be old, and another site may have been promoted since the operator's statement.
     validity = add_promotion_advice(
         collect_evidence(inputs, inputs.statuses), inputs.site,
         {ErrorCode::kConflict, fmt::format("the storage of site {} restarted", inputs.site)});
-  } else if (needs_previous_standby(record, status)) {
-    RoleInputs standby_inputs = inputs;
-    standby_inputs.statuses.erase(record.configuration.primary_site);
-    statuses = co_await fence_other_sites(standby_inputs);
+  } else if (needs_sources) {
+    statuses = co_await fence_consulted_sites(inputs);
     if (!statuses) co_return tl::unexpected(statuses.error());
-    validity = check_returning_standby(record, inputs.site, *statuses);
-    if (validity) {
-      const std::string source_site = find_previous_standby(record);
-      auto task = copy_missing_frames(context_, status, source_site, statuses->at(source_site));
-      const Result<bool> has_copied = co_await task;
-      if (has_copied.value_or(false)) {
-        spdlog::info("copied redo that only the previous standby held: site={}", source_site);
-        co_return Duration::zero();
-      }
-      validity = get_outcome(has_copied);
-    }
-  } else if (!record.promotion->abandons_epochs || !is_deposed(record, inputs.site, *statuses)) {
+    const RecoveryPlan plan = plan_recovery(record, context_.identity.sites, *statuses, inputs.site);
+    validity =
+        record.is_restart_pending() || plan.compares_all_sites
+            ? check_lossless_promotion(collect_evidence(inputs, *statuses), inputs.site, promotion.reason)
+            : plan.completeness;
+    if (is_undecided(validity)) co_return get_step_result(validity);
+    if (!validity && !context_.observer.are_peers_current()) co_return context_.settings.retry_interval;
+  } else if (!promotion.abandons_epochs || !is_deposed(record, inputs.site, *statuses)) {
     validity = check_promotable(record, inputs.site, *statuses);
   }
-  if (!validity) {
-    if (record.is_detached && record.configuration.primary_site != inputs.site) {
-      co_return tl::unexpected(validity.error());
+  if (!validity) co_return co_await cancel_promotion(inputs, validity.error());
+  if (needs_sources ||
+      (inputs.site == record.configuration.primary_site && uncopied_promotion_id_ != promotion.id)) {
+    const RecoveryPlan plan = plan_recovery(record, context_.identity.sites, *statuses, inputs.site);
+    for (const std::string& site : plan.sources) {
+      const SiteStatus& source = statuses->at(site);
+      if (!has_reached_offsets(status.get_tails(), source.get_tails()) &&
+          !is_mutation_enabled(Mutation::kRestartWithoutTailCopy))
+        co_return co_await copy_tails(inputs, site, source);
     }
-    spdlog::warn("cancelling the promotion: {}", validity.error().message);
-    auto task = context_.commit_record(inputs, cancel_role_change(record));
-    co_return co_await task;
   }
-  if (inputs.site == record.configuration.primary_site && uncopied_promotion_id_ != record.promotion->id) {
-    if (const SiteStatus* source = find_tail_copy_source(record, *statuses))
-      co_return co_await copy_tails(inputs, *source);
-  }
+  // The other sites are candidates for the next synchronous standby.
+  if (!record.is_restart_pending()) statuses->insert(inputs.statuses.begin(), inputs.statuses.end());
   if (record.is_detached && !record.is_restart_pending()) {
     // A running site that missed this promotion would later count as evidence that there was none.
-    statuses = co_await fence_other_sites(inputs);
+    const std::vector<std::string> other_sites = list_other_sites(inputs);
+    statuses = co_await fence_sites(inputs, other_sites);
     if (!statuses) co_return tl::unexpected(statuses.error());
-    const Result<> fence = check_all_sites_fenced(*record.promotion, *statuses);
+    const Result<> fence = check_all_sites_fenced(promotion, *statuses);
     if (!fence) co_return get_step_result(fence);
   }
   if (status.get_configuration().synchronous_site == inputs.site) {
@@ -475,7 +541,7 @@ Task<StepResult> PromotionDriver::continue_promotion(const RoleInputs& inputs) {
   if (const std::string& primary = record.configuration.primary_site;
       primary != inputs.site && statuses->contains(primary) && !has_recent_poll(primary))
     statuses->erase(primary);
-  ClusterRecord next = begin_epoch(record, context_.identity.sites, *statuses);
+  ClusterRecord next = plan_epoch(record, *statuses);
   trim_history(next, status, context_.settings.max_epoch_count);
   next.history.back().fenced_time = fenced_time_;
   next.history.back().cut_time = context_.loop.get_wall_time();

@@ -1,7 +1,9 @@
 #pragma once
 
-#include "cluster/control/loss_verdict.h"
+#include "cluster/control/failover_plan.h"
+#include "cluster/control/grant_fence.h"
 #include "cluster/control/record_confirmer.h"
+#include "common/base/wall_time.h"
 #include "common/protocol/status_messages.h"
 
 namespace redoguard {
@@ -41,11 +43,15 @@ class PromotionDriver {
   // Has no writes unless a pending restart waits for leases that have all expired.
   [[nodiscard]] StoreTransaction plan_expired_lease_release(const ClusterRecord& record) const;
   [[nodiscard]] bool has_recent_poll(const std::string& site) const;
-  [[nodiscard]] bool has_primary_failed(const RoleInputs& inputs, TimePoint eligible_time) const;
+  [[nodiscard]] bool has_primary_failed(const RoleInputs& inputs, TimePoint eligible_time,
+                                        Duration grant_age) const;
   [[nodiscard]] ClusterRecord plan_lossless_promotion(const RoleInputs& inputs, PromotionReason reason);
-  // Stores the record on the reachable other sites. Returns their statuses, with final tails, and this
-  // site's.
-  Task<Result<SiteStatuses>> fence_other_sites(const RoleInputs& inputs);
+  // Stores the record on those of `sites` that are reachable. Returns their statuses, with final tails, and
+  // this site's.
+  Task<Result<SiteStatuses>> fence_sites(const RoleInputs& inputs, std::vector<std::string> sites);
+  // The same for the sites that a lossless promotion depends on.
+  Task<Result<SiteStatuses>> fence_consulted_sites(const RoleInputs& inputs);
+  Task<StepResult> cancel_promotion(const RoleInputs& inputs, Error cause);
   // Fails unless every other site is named as off, or is fenced while the command still runs. `statuses` has
   // the sites that this one has fenced.
   [[nodiscard]] Result<> check_all_sites_fenced(const Promotion& promotion,
@@ -54,17 +60,23 @@ class PromotionDriver {
   Task<Result<std::vector<WriterStatus>>> fetch_writer_statuses(const std::string& site,
                                                                 const SiteStatus& primary);
   Task<Result<Scn>> fetch_final_scn(const RoleInputs& inputs);
-  // A restart needs the copy. A forced promotion continues without it if it fails.
-  Task<StepResult> copy_tails(const RoleInputs& inputs, const SiteStatus& source);
+  // A lossless promotion needs the copy. A forced one continues without it if it fails.
+  Task<StepResult> copy_tails(const RoleInputs& inputs, std::string source_site, const SiteStatus& source);
+  void record_tail_times(const SiteStatus& status);
+  // Like begin_epoch, but the time of the loss is unset if the limiting tail is dated after its arrival.
+  [[nodiscard]] ClusterRecord plan_epoch(const ClusterRecord& record, const SiteStatuses& statuses);
 
   RoleContext& context_;
   RecordConfirmer confirmer_{context_};
+  GrantFence grant_fence_{context_};
   std::optional<TimePoint> eligible_time_;
   TimePoint first_request_time_;  // Of the current series of failover requests, which a command repeats.
   std::optional<TimePoint> last_request_time_;
+  std::vector<std::string> requested_sites_off_;  // In that series.
   std::optional<uint64_t> uncopied_promotion_id_;
   uint64_t fenced_promotion_id_ = 0;
   WallTime fenced_time_{};
+  std::array<ReceivedTime, kMaxStreamCount> tail_times_;  // Of this site.
   CommandConfirmation confirmation_;
 };
 

@@ -1,5 +1,6 @@
 #include "cluster/control/record_order.h"
 
+#include "cluster/control/branch_rules.h"
 #include "cluster/control/epoch_history.h"
 
 namespace redoguard {
@@ -164,6 +165,7 @@ void supersede_fork(ClusterRecord& record, const ClusterRecord& fork) {
     record.history[index].promotion.is_lossless = false;
   }
   report_fork_loss(record, fork);
+  supersede_branch(record.branch, fork.branch);
 
   std::vector<RecordId>& ids = record.superseded_ids;
   for (const RecordId id : fork.lineage.empty() ? std::vector{fork.get_id()} : fork.lineage) {
@@ -174,7 +176,11 @@ void supersede_fork(ClusterRecord& record, const ClusterRecord& fork) {
   if (fork.get_epoch_id() == record.get_epoch_id()) {
     ClusterConfiguration& configuration = record.configuration;
     configuration.version = std::max(configuration.version, fork.configuration.version);
-    if (has_unknown_term) configuration.protection_term = ++configuration.version;
+    if (!has_unknown_term) return;
+    // Only the primary is known to hold the commits of the fork's terms.
+    record.ended_terms.push_back(
+        {++configuration.version, configuration.epoch, ProtectionMode::kMaximumPerformance});
+    configuration.protection_term = ++configuration.version;
   }
 }
 

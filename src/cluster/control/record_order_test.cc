@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/control/protection_terms.h"
 #include "cluster/control/test_roles.h"
 #include "common/base/checksum.h"
 
@@ -24,7 +25,7 @@ class RecordOrderTest : public RoleRulesTest {
     }
     const SiteStatuses own_status{{site, statuses_[site]}};
     record_ = *statuses_[site].control.newest_record;
-    ClusterRecord next = plan_failover(record_, site, own_status, options, false).value();
+    ClusterRecord next = plan_failover(record_, sites_, site, own_status, options, false).value();
     next.promotion->id = ++last_promotion_id_;
     next.promotion->requested_time = WallTime(last_promotion_id_ * 1s);
     store_record(next);
@@ -95,7 +96,7 @@ TEST_F(RecordOrderTest, LossReportCoversASupersededForkWithLowerScns) {
   const uint64_t start_scn = promote_detached("c").configuration.get_start_scn().value;
   set_tails("c", start_scn, start_scn);
   for (const SiteTopology& site : sites_) restart_storage(site.name);
-  const ClusterRecord planned = plan_failover(record_, "c", statuses_, {true}, true).value();
+  const ClusterRecord planned = plan_failover(record_, sites_, "c", statuses_, {true}, true).value();
 
   ClusterRecord pending = planned;
   supersede_fork(pending, fork);
@@ -110,7 +111,8 @@ TEST_F(RecordOrderTest, ReportedLossTimePrecedesTheCommitsOfASupersededFork) {
   fork.history.back().cut_time = WallTime(15ms);
   set_tails("b", 30, 30);
   restart_storage("b");
-  ClusterRecord pending = plan_failover(initial_record_, "b", {{"b", statuses_["b"]}}, {true}, true).value();
+  ClusterRecord pending =
+      plan_failover(initial_record_, sites_, "b", {{"b", statuses_["b"]}}, {true}, true).value();
   supersede_fork(pending, fork);
   EXPECT_EQ(begin_epoch(pending, sites_, statuses_).history.back().complete_time, WallTime(15ms));
 
@@ -207,18 +209,23 @@ Bytes seal_value(Bytes body, uint32_t format_version) {
   return body + encode_value(compute_crc32c(body));
 }
 
+// Site b was the synchronous standby until term 5.
+Bytes encode_version_2_record(const ClusterRecord& record) {
+  return encode_version_1_record(record) + encode_value(record.lineage) +
+         encode_value(record.superseded_ids) + encode_value(uint32_t{1}) + encode_value(std::string("b")) +
+         encode_value(uint64_t{5}) + encode_value(true) + encode_value(record.unreported_losses);
+}
+
 TEST_F(RecordOrderTest, ValuesOfFormatVersion2AreMigrated) {
-  const auto encode_version_2_record = [](const ClusterRecord& record) {
-    return encode_version_1_record(record) + encode_value(record.lineage) +
-           encode_value(record.superseded_ids) + encode_value(record.replaced_standbys) +
-           encode_value(record.is_standby_provisional) + encode_value(record.unreported_losses);
-  };
   promote_site("b");
   record_.superseded_ids = {{3, 4}};
-  record_.replaced_standbys = {{"a", 5}};
   record_.unreported_losses = {{Scn{6}}};
   const Bytes body = encode_version_2_record(record_);
-  EXPECT_EQ(encode_version_2_record(decode_cluster_record(seal_value(body, 2)).value()), body);
+  const ClusterRecord record = decode_cluster_record(seal_value(body, 2)).value();
+  EXPECT_EQ(encode_version_2_record(record), body);
+  EXPECT_TRUE(record.allows_unlisted_standby);
+  EXPECT_EQ(find_last_ended_term(record, "b")->id, 4);
+  EXPECT_EQ(list_live_terms(record).size(), 1);
   const Bytes state_body = encode_value(true) + body + encode_value(record_.get_epoch_ids()) +
                            encode_value(uint64_t{7}) + encode_value(uint64_t{8}) +
                            encode_value(std::optional(CopyProgress{.deletion_scn = {9}}));
@@ -226,6 +233,24 @@ TEST_F(RecordOrderTest, ValuesOfFormatVersion2AreMigrated) {
   EXPECT_EQ(encode_version_2_record(*state.newest_record), body);
   EXPECT_EQ(state.exported_epoch_id, 8);
   EXPECT_EQ(state.copy->deletion_scn, Scn{9});
+}
+
+TEST_F(RecordOrderTest, FlagsOfFormatVersion3BecomeTermsAndAList) {
+  record_.configuration.version = record_.configuration.protection_term = 5;
+  record_.configuration.synchronous_site = "c";
+  const std::vector<ProtectionChange> changes{
+      {WallTime(1s), {1}, ProtectionMode::kMaximumAvailability, "b", true},
+      {WallTime(2s), {1}, ProtectionMode::kMaximumProtection, "c"}};
+  const Bytes body = encode_version_2_record(record_) + encode_value(uint64_t{1}) +
+                     encode_value(std::string("b")) + encode_value(changes);
+  record_ = decode_cluster_record(seal_value(body, 3)).value();
+  EXPECT_EQ(encode_value(list_protection_changes(record_)), encode_value(changes));
+  EXPECT_EQ(get_standby_sites(record_), (std::vector<std::string>{"a", "b"}));
+  EXPECT_TRUE(is_live_standby(record_, "b"));
+  EXPECT_THAT(get_ineligibility("c"), testing::HasSubstr("has not caught up"));
+  adopt_record("c");
+  EXPECT_EQ(get_ineligibility("c"), "accepted");
+  EXPECT_THAT(get_refusal(decode_cluster_record(seal_value(body + "x", 3))), testing::HasSubstr("malformed"));
 }
 
 TEST_F(RecordOrderTest, ValuesOfFormatVersion1AreMigratedAndKeepTheirOrder) {
@@ -241,9 +266,11 @@ TEST_F(RecordOrderTest, ValuesOfFormatVersion1AreMigratedAndKeepTheirOrder) {
   EXPECT_EQ(state.epoch_ids, record_.get_epoch_ids());
   EXPECT_EQ(state.verified_term, 3);
   EXPECT_EQ(state.exported_epoch_id, 4);
-  EXPECT_TRUE(decode_write_lease(seal_value(encode_value(WriteLease{1, 2, true}), 1))->is_released);
-  EXPECT_THAT(get_refusal(decode_cluster_record(seal_value(body, 4))),
-              testing::HasSubstr("format_version=4"));
+  EXPECT_TRUE(
+      decode_write_lease(seal_value(encode_value(std::array<uint64_t, 2>{1, 2}) + encode_value(true), 1))
+          ->is_released);
+  EXPECT_THAT(get_refusal(decode_cluster_record(seal_value(body, 5))),
+              testing::HasSubstr("format_version=5"));
 
   record_ = decode_cluster_record(seal_value(body, 1)).value();
   EXPECT_EQ(compare_records(record_, *state.newest_record), RecordOrder::kSame);

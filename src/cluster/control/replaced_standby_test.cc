@@ -102,8 +102,7 @@ TEST_F(ReplacedStandbyTest, IsNotNeededForARestartInALaterEpoch) {
   restart_primary();
   statuses_.erase("b");
   set_tails("c", 20, 20);
-  restart_storage("c");
-  statuses_["c"].control.verified_term = 0;
+  statuses_["c"].control.verified_term = statuses_["c"].storage.view.verification.protection_term = 1;
   EXPECT_EQ(get_verification_refusal(), "accepted");
 }
 

@@ -35,7 +35,10 @@ Task<Result<std::optional<SiteStatus>>> RpcPool::fence_site(std::string site, co
   if (!includes_record(record, *status->control.newest_record)) {
     co_return make_error(ErrorCode::kConflict, "site {} has a newer or forked configuration record", site);
   }
-  const bool is_open = status->is_in_epoch_of(record) && status->get_role() != SiteRole::kClosed;
+  // A primary stops replying when its instances see the record, and must stay open to cancel the promotion.
+  const bool stays_open = status->get_role() == SiteRole::kPrimary && !record.is_detached;
+  const bool is_open =
+      status->is_in_epoch_of(record) && status->get_role() != SiteRole::kClosed && !stays_open;
   if (status->control.newest_record->get_id() != record.get_id() || is_open) {
     SiteControlState control = status->control;
     control.newest_record = record;

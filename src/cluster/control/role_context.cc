@@ -1,5 +1,6 @@
 #include "cluster/control/role_context.h"
 
+#include "cluster/control/branch_rules.h"
 #include "cluster/control/messages.h"
 #include "common/base/mutation.h"
 #include "common/protocol/early_shipping_messages.h"
@@ -19,8 +20,8 @@ bool RoleContext::is_serving(const RoleInputs& inputs) const {
 
 Task<StepResult> RoleContext::commit_record(const RoleInputs& inputs, ClusterRecord next,
                                             bool requires_unchanged_leases) {
-  record_protection_change(inputs.record, next, loop.get_wall_time());
-  advance_version(inputs.record, next);
+  update_branch(next.branch, identity.sites, !inputs.record.is_detached && !next.is_detached);
+  advance_version(inputs.record, next, loop.get_wall_time());
   if (next.configuration.protection_term != inputs.record.configuration.protection_term) {
     const Result<> drain = co_await drain_early_shipping(inputs);
     if (!drain) co_return get_step_result(drain);

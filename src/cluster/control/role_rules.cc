@@ -2,8 +2,9 @@
 
 #include <fmt/ranges.h>
 
-#include "cluster/control/early_shipping_rules.h"
-#include "common/base/mutation.h"
+#include "cluster/control/fence_rules.h"
+#include "cluster/control/maintenance_rules.h"
+#include "common/base/wall_time.h"
 
 namespace redoguard {
 namespace {
@@ -19,86 +20,12 @@ bool is_listed(const std::vector<std::string>& sites, const std::string& site) {
   return std::ranges::find(sites, site) != sites.end();
 }
 
-// The last protection term whose barrier the site has passed, also before a restart of its storage.
-uint64_t get_verified_term(const SiteStatus& status) {
-  return std::max(status.control.verified_term, status.storage.view.verification.protection_term);
-}
-
-// Returns the first stream in which `positions` has redo that `status` lacks.
-std::optional<StreamIndex> find_missing_stream(const SiteStatus& status,
-                                               const std::vector<StreamPosition>& positions) {
-  for (StreamIndex stream = 0; stream < positions.size(); ++stream) {
-    const StreamPosition& tail = status.storage.streams[stream].tail;
-    const StreamPosition& position = positions[stream];
-    if (position.offset > tail.offset || position.scn > tail.scn ||
-        (position.offset == tail.offset && position.checksum != tail.checksum)) {
-      return stream;
-    }
-  }
-  return std::nullopt;
-}
-
-// Fails if a reachable site holds redo of the current epoch, or has applied a commit, that `site` lacks.
-// Frames that a primary may have shipped early do not count; it copies them.
-Result<> check_disk_current(const ClusterRecord& record, const std::string& site,
-                            const SiteStatuses& statuses) {
-  const ClusterConfiguration& configuration = record.configuration;
-  const SiteStatus& candidate = statuses.at(site);
-  if (!configuration.cuts.empty()) {
-    if (const auto stream = find_missing_stream(candidate, configuration.cuts.back().ends)) {
-      return make_refusal("site {} has an old disk: thread {} ends before the start of epoch {}", site,
-                          *stream + 1, configuration.epoch);
-    }
-  }
-  for (const auto& [other, status] : statuses) {
-    if (!status.is_in_epoch_of(record)) continue;
-    // An unfinished seed or rewind may still have the redo of another history.
-    if (status.is_empty()) continue;
-    std::vector<StreamPosition> tails = status.get_tails();
-    if (site == configuration.primary_site && may_hold_unflushed_frames(record, other, status, candidate) &&
-        !is_mutation_enabled(Mutation::kStandbyAheadIsEligible)) {
-      for (StreamIndex stream = 0; stream < tails.size(); ++stream)
-        tails[stream] = std::ranges::min(tails[stream], candidate.storage.streams[stream].tail, {},
-                                         &StreamPosition::offset);
-    }
-    if (const auto stream = find_missing_stream(candidate, tails)) {
-      return make_refusal("site {} has an old disk: site {} holds more of thread {}", site, other,
-                          *stream + 1);
-    }
-    // The pages of a seeded site can be newer than its redo.
-    if (status.storage.checkpoint.page_scn_limit > candidate.get_durable_vector().get_maximum() &&
-        status.storage.checkpoint.page_scn_limit > candidate.storage.checkpoint.page_scn_limit) {
-      return make_refusal("site {} has an old disk: site {} has applied SCN {}", site, other,
-                          status.storage.checkpoint.page_scn_limit);
-    }
-  }
-  return {};
-}
-
 // A promotion without the store needs every site to be off or informed, so storage that has run since the
 // current epoch verified it rules one out.
 bool has_verified_site(const ClusterRecord& record, const SiteStatuses& statuses) {
   return std::ranges::any_of(statuses, [&](const auto& entry) {
     return entry.second.is_verified() && entry.second.is_in_epoch_of(record);
   });
-}
-
-std::vector<std::string> list_unreachable_sites(const std::vector<SiteTopology>& sites,
-                                                const SiteStatuses& statuses) {
-  std::vector<std::string> names;
-  for (const SiteTopology& site : sites) {
-    if (!statuses.contains(site.name)) names.push_back(site.name);
-  }
-  return names;
-}
-
-// Whether an acknowledged commit of the current epoch may be missing on the synchronous standby. In the first
-// protection term of an epoch every commit has waited for it; in a later one only its barrier shows that.
-bool may_standby_lack_commits(const ClusterConfiguration& configuration, const SiteStatuses& statuses) {
-  if (!configuration.requires_standby()) return true;
-  if (configuration.protection_term == configuration.get_start_scn().value + 1) return false;
-  const SiteStatus* standby = find_site_status(statuses, configuration.synchronous_site);
-  return standby == nullptr || !has_passed_barrier(configuration, configuration.synchronous_site, *standby);
 }
 
 // Why the write leases do not exclude a second primary, if they do not.
@@ -114,6 +41,10 @@ Result<> check_sites_off(const ClusterRecord& record, const std::string& site, c
                          const FailoverOptions& options, bool has_store_majority) {
   for (const std::string& other : options.sites_off) {
     if (statuses.contains(other)) return make_refusal("--sites-off names site {}, which is running", other);
+  }
+  for (const std::string& other : options.storage_off_sites) {
+    if (statuses.contains(other))
+      return make_refusal("--storage-off names site {}, whose storage is running", other);
   }
   const std::optional<std::string_view> cause = find_sites_off_cause(record, statuses, has_store_majority);
   if (!cause) return {};
@@ -141,13 +72,14 @@ Result<> check_sites_off(const ClusterRecord& record, const std::string& site, c
 
 }  // namespace
 
-Result<> check_undamaged(const std::string& site, const SiteStatus& status) {
-  if (status.storage.damage.empty()) return {};
-  return make_refusal("the storage of site {} is damaged: {}", site, status.storage.damage);
+Result<> check_no_corruption(const std::string& site, const SiteStatus& status) {
+  if (status.storage.corruptions.is_empty()) return {};
+  return make_refusal("the storage of site {} is damaged: {}", site,
+                      status.storage.corruptions.get_description());
 }
 
 Result<> check_storage_writable(const std::string& site, const SiteStatus& status) {
-  if (Result<> health = check_undamaged(site, status); !health) return health;
+  if (Result<> health = check_no_corruption(site, status); !health) return health;
   if (status.storage.view.is_disk_full) return make_refusal("the disk of site {} is full", site);
   return {};
 }
@@ -185,123 +117,7 @@ bool is_deposed(const ClusterRecord& record, const std::string& site, const Site
   if (!check_complete_copy(record, site, statuses) || statuses.at(site).is_in_epoch_of(record)) return false;
   // Its promotion would have to list all the epochs that it missed, and the record cannot hold them.
   if (statuses.at(site).get_configuration().epoch < record.get_first_epoch()) return false;
-  return !can_follow_unaided(record, site, statuses.at(site));
-}
-
-Result<> check_eligibility(const ClusterRecord& record, const std::string& site,
-                           const SiteStatuses& statuses) {
-  if (Result<> promotable = check_promotable(record, site, statuses); !promotable) return promotable;
-  const ClusterConfiguration& configuration = record.configuration;
-  const SiteStatus& status = statuses.at(site);
-  if (site == configuration.primary_site) return make_refusal("site {} is the primary", site);
-  if (site != configuration.synchronous_site) return make_refusal("site {} is an asynchronous standby", site);
-  if (!configuration.requires_standby()) {
-    return make_refusal("the primary acknowledges commits without site {}: {}", site,
-                        configuration.is_degraded ? "maximum-availability is degraded"
-                                                  : "the protection mode is maximum-performance");
-  }
-  if (Result<> health = check_undamaged(site, status); !health) return health;
-  if (status.storage.view.verification.protection_term == configuration.protection_term) return {};
-  if (!has_passed_barrier(configuration, site, status)) {
-    return make_refusal("site {} has not caught up since it became the synchronous standby", site);
-  }
-  // Both sites restarted, and the comparison shows that the primary's disk is old. This one may be too.
-  const SiteStatus* primary = find_site_status(statuses, configuration.primary_site);
-  if (primary != nullptr && !primary->is_empty() && !primary->is_foreign_to(record) &&
-      !primary->is_verified() && !check_primary_disk(record, statuses)) {
-    return check_disk_current(record, site, statuses);
-  }
-  return make_refusal(
-      "the storage of site {} restarted, possibly with an old disk, and has not caught up with the primary",
-      site);
-}
-
-std::string find_previous_standby(const ClusterRecord& record) {
-  const ClusterConfiguration& configuration = record.configuration;
-  const std::vector<ReplacedStandby> standbys = record.list_replaced_standbys();
-  if (!configuration.requires_standby() || configuration.synchronous_site != record.preferred_standby ||
-      standbys.empty()) {
-    return {};
-  }
-  const ReplacedStandby& standby = standbys.back();
-  if (standby.end_term != configuration.protection_term || standby.site == configuration.synchronous_site)
-    return {};
-  return standby.site;
-}
-
-bool has_passed_barrier(const ClusterConfiguration& configuration, const std::string& site,
-                        const SiteStatus& status) {
-  return configuration.synchronous_site == site && configuration.requires_standby() &&
-         (status.storage.view.verification.protection_term == configuration.protection_term ||
-          status.control.verified_term == configuration.protection_term);
-}
-
-// Verification is kept in memory, so neither disk has been replaced since the previous term. That term's
-// commits and all earlier ones are therefore on the previous standby, and those of the current term needed
-// `site`.
-Result<> check_returning_standby(const ClusterRecord& record, const std::string& site,
-                                 const SiteStatuses& statuses) {
-  const std::string previous_site = find_previous_standby(record);
-  if (previous_site.empty() || site != record.configuration.synchronous_site ||
-      has_passed_barrier(record.configuration, site, statuses.at(site))) {
-    return make_refusal("site {} is not returning as the synchronous standby", site);
-  }
-  for (const std::string& standby : {site, previous_site}) {
-    if (Result<> promotable = check_promotable(record, standby, statuses); !promotable) return promotable;
-    if (Result<> health = check_undamaged(standby, statuses.at(standby)); !health) return health;
-    if (statuses.at(standby).storage.view.verification.protection_term < record.previous_protection_term) {
-      return make_refusal("site {} has not caught up with the primary", standby);
-    }
-  }
-  if (has_redo_gap(statuses.at(previous_site), statuses.at(site))) {
-    return make_refusal("site {} has recycled redo that site {} needs", previous_site, site);
-  }
-  return {};
-}
-
-Result<> check_takeover(const ClusterRecord& record, const std::string& site, const SiteStatuses& statuses) {
-  if (statuses.contains(site) && check_returning_standby(record, site, statuses)) return {};
-  return check_eligibility(record, site, statuses);
-}
-
-Result<> check_primary_disk(const ClusterRecord& record, const SiteStatuses& statuses) {
-  return check_disk_current(record, record.configuration.primary_site, statuses);
-}
-
-Result<> check_primary_verification(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
-                                    const SiteStatuses& statuses) {
-  if (Result<> disk = check_primary_disk(record, statuses); !disk) return disk;
-  const ClusterConfiguration& configuration = record.configuration;
-  // The record still names a standby after the last one was removed from the configuration file.
-  if (sites.size() == 1 && !configuration.requires_standby()) return {};
-  std::vector<std::string> compared_sites;
-  uint64_t verified_term = 0;
-  for (const auto& [site, status] : statuses) {
-    if (site == configuration.primary_site || status.is_empty() || status.is_foreign_to(record)) continue;
-    compared_sites.push_back(site);
-    if (!status.is_in_epoch_of(record)) continue;
-    verified_term = std::max(verified_term, get_verified_term(status));
-  }
-  std::vector<std::string> required_sites;
-  if (configuration.requires_standby() ||
-      (compared_sites.empty() && !configuration.synchronous_site.empty())) {
-    required_sites.push_back(configuration.synchronous_site);
-  }
-  // Until another site has passed a later barrier, a replaced standby has the only second copy of its
-  // commits.
-  for (const ReplacedStandby& standby : record.list_replaced_standbys()) {
-    if (verified_term < standby.end_term) required_sites.push_back(standby.site);
-  }
-  // Any standby may then have the only second copy of a commit.
-  if (may_standby_lack_commits(configuration, statuses))
-    std::ranges::copy(list_unreachable_sites(sites, statuses), std::back_inserter(required_sites));
-  for (const std::string& site : required_sites) {
-    if (is_listed(compared_sites, site)) continue;
-    return make_refusal(
-        "the storage of site {} restarted, possibly with an old disk, and cannot be compared with site {}",
-        configuration.primary_site, site);
-  }
-  return {};
+  return !can_adopt_epoch(record, site, statuses.at(site));
 }
 
 Result<> check_record_current(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
@@ -348,7 +164,10 @@ std::string describe_forced_promotion(const ClusterRecord& record, const std::st
                                       const std::vector<SiteTopology>& sites, const SiteStatuses& statuses,
                                       bool has_store_majority) {
   const std::vector<std::string> sites_off = list_unreachable_sites(sites, statuses);
-  if (sites_off.empty() || !find_sites_off_cause(record, statuses, has_store_majority)) {
+  ClusterRecord pending = cancel_role_change(record);
+  pending.promotion = {.target = site};
+  if (sites_off.empty() || (!find_sites_off_cause(record, statuses, has_store_majority) &&
+                            check_fence_possible(pending, statuses))) {
     return fmt::format("`redoguard failover --to {0} --accept-data-loss` opens site {0} regardless", site);
   }
   return fmt::format(
@@ -358,9 +177,9 @@ std::string describe_forced_promotion(const ClusterRecord& record, const std::st
       site, fmt::join(sites_off, " and "), fmt::join(sites_off, ","));
 }
 
-Result<ClusterRecord> plan_failover(const ClusterRecord& record, const std::string& site,
-                                    const SiteStatuses& statuses, const FailoverOptions& options,
-                                    bool has_store_majority) {
+Result<ClusterRecord> plan_failover(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
+                                    const std::string& site, const SiteStatuses& statuses,
+                                    const FailoverOptions& options, bool has_store_majority) {
   const bool abandons_epochs = is_deposed(record, site, statuses);
   if (Result<> promotable = check_promotable(record, site, statuses); !promotable && !abandons_epochs) {
     return tl::unexpected(promotable.error());
@@ -380,7 +199,7 @@ Result<ClusterRecord> plan_failover(const ClusterRecord& record, const std::stri
   const SiteStatus& status = statuses.at(site);
   const Result<> eligibility = site == configuration.primary_site
                                    ? make_refusal("site {} is not verified to hold every commit", site)
-                                   : check_takeover(record, site, statuses);
+                                   : plan_recovery(record, sites, statuses, site).completeness;
   if (abandons_epochs && !options.accepts_data_loss) {
     return make_refusal(
         "site {} has not followed epoch {}; all commits after its own epoch {} would be lost, so the "
@@ -391,36 +210,36 @@ Result<ClusterRecord> plan_failover(const ClusterRecord& record, const std::stri
     return make_refusal("{}; commits after SCN {} may be lost, so the promotion needs --accept-data-loss",
                         eligibility.error().message, status.get_watermark());
   }
-  // Commits have waited for such a site, so it may hold acknowledged ones above its watermark. The barrier of
-  // a later term is above all of them.
-  const auto is_replaced_since_barrier = [&](const ReplacedStandby& standby) {
-    return standby.site == site && get_verified_term(status) < standby.end_term;
-  };
-  const bool has_protected_commits =
-      site == configuration.primary_site || has_passed_barrier(configuration, site, status) ||
-      std::ranges::any_of(record.list_replaced_standbys(), is_replaced_since_barrier);
   next.promotion =
       Promotion{.target = site,
                 .reason = PromotionReason::kManualFailover,
                 .is_lossless = eligibility && !next.is_detached,
-                .keeps_durable_vector = abandons_epochs || eligibility || has_protected_commits,
                 .storage_start_id = status.storage.view.storage_start_id,
                 .protection_mode = options.protection_mode.value_or(configuration.protection_mode),
                 .sites_off = options.sites_off,
                 .abandons_epochs = abandons_epochs};
+  next.storage_off_sites = options.storage_off_sites;
+  if (Result<> fence = check_fence_possible(next, statuses); !fence) return tl::unexpected(fence.error());
   return next;
 }
 
 Result<> check_switchover(const ClusterRecord& record, const std::string& site,
                           const SiteStatuses& statuses) {
   if (Result<> promotable = check_promotable(record, site, statuses); !promotable) return promotable;
+  if (Result<> result = check_not_in_maintenance(record, site); !result) return result;
   if (record.promotion) return make_refusal("site {} is being promoted", record.promotion->target);
   if (record.is_detached) {
     return make_error(ErrorCode::kUnavailable, "etcd does not hold the configuration record yet");
   }
   const SiteStatus& target = statuses.at(site);
   const SiteStatus* primary = find_site_status(statuses, record.configuration.primary_site);
-  if (primary == nullptr || !primary->is_open_primary_of(record) || primary->storage.view.members.empty()) {
+  if (primary == nullptr) {
+    return make_refusal(
+        "the primary, site {}, does not answer; if `redoguard status` shows that it is down, use `redoguard "
+        "failover`",
+        record.configuration.primary_site);
+  }
+  if (!primary->is_open_primary_of(record) || primary->storage.view.members.empty()) {
     return make_refusal("the primary, site {}, is not open; use `redoguard failover`",
                         record.configuration.primary_site);
   }
@@ -441,21 +260,31 @@ Duration get_transport_lag(const SiteStatus& primary, const SiteStatus& standby)
   Duration lag{};
   const size_t stream_count = std::min(primary.storage.streams.size(), standby.storage.streams.size());
   for (StreamIndex stream = 0; stream < stream_count; ++stream) {
-    lag = std::max<Duration>(
-        lag, primary.storage.streams[stream].tail.time - standby.storage.streams[stream].tail.time);
+    const StreamPosition& primary_tail = primary.storage.streams[stream].tail;
+    const StreamPosition& standby_tail = standby.storage.streams[stream].tail;
+    if (standby_tail.offset < primary_tail.offset && standby_tail.time > primary_tail.time + kMaxClockSkew)
+      return kUnknownLag;
+    lag = std::max<Duration>(lag, primary_tail.time - standby_tail.time);
   }
   return lag;
 }
 
+std::string describe_transport_lag(const std::string& site, Duration lag) {
+  if (lag == kUnknownLag)
+    return fmt::format("site {} lacks the redo since a step of the primary's clock", site);
+  return fmt::format("site {} is {} ms behind", site, lag / 1ms);
+}
+
 Result<> check_transport_lag(const std::string& site, Duration lag) {
   if (lag <= kMaxRoleChangeLag) return {};
-  return make_error(ErrorCode::kUnavailable, "site {} is {} ms behind; the limit for a role change is {} ms",
-                    site, lag / 1ms, kMaxRoleChangeLag / 1ms);
+  return make_error(ErrorCode::kUnavailable, "{}; the limit for a role change is {} ms",
+                    describe_transport_lag(site, lag), kMaxRoleChangeLag / 1ms);
 }
 
 Result<ClusterRecord> plan_protection_change(const ClusterRecord& record,
                                              const std::vector<SiteTopology>& sites, ProtectionMode mode,
-                                             const std::string& synchronous_site) {
+                                             const std::string& synchronous_site,
+                                             std::vector<std::string> standby_sites) {
   ClusterRecord next = record;
   ClusterConfiguration& configuration = next.configuration;
   if (record.promotion || !configuration.switchover_target.empty()) {
@@ -469,9 +298,20 @@ Result<ClusterRecord> plan_protection_change(const ClusterRecord& record,
         std::ranges::find(sites, synchronous_site, &SiteTopology::name) == sites.end()) {
       return make_refusal("--sync-standby names {}, which is not a standby site", synchronous_site);
     }
+    if (standby_sites.empty()) standby_sites = {synchronous_site};
+    if (!is_listed(standby_sites, synchronous_site))
+      return make_error(ErrorCode::kInvalidArgument, "the list of standbys lacks site {}", synchronous_site);
+    for (const std::string& site : standby_sites) {
+      if (std::ranges::find(sites, site, &SiteTopology::name) == sites.end())
+        return make_refusal("--sync-standby names {}, which is not a standby site", site);
+      if (std::ranges::count(standby_sites, site) > 1)
+        return make_refusal("--sync-standby names {} twice", site);
+    }
+    if (!is_listed(standby_sites, configuration.primary_site))
+      standby_sites.insert(standby_sites.begin(), configuration.primary_site);
+    next.standby_sites = std::move(standby_sites);
     configuration.synchronous_site = synchronous_site;
-    next.is_standby_provisional = false;
-    next.preferred_standby.clear();
+    next.allows_unlisted_standby = false;
   }
   configuration.protection_mode = mode;
   if (mode != ProtectionMode::kMaximumAvailability) configuration.is_degraded = false;
@@ -482,7 +322,7 @@ Result<ClusterRecord> plan_protection_change(const ClusterRecord& record,
   return next;
 }
 
-bool is_dormant_detached_site(const SiteStatus& status) {
+bool is_unverified_detached_site(const SiteStatus& status) {
   const std::optional<ClusterRecord>& record = status.control.newest_record;
   return record && record->is_detached && !status.is_verified() &&
          record->promotion.value_or(record->history.back().promotion).storage_start_id !=

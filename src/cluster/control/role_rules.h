@@ -5,6 +5,7 @@
 
 #include "cluster/control/epoch_history.h"
 #include "cluster/control/record_order.h"
+#include "cluster/control/recovery_plan.h"
 #include "cluster/control/standby_selection.h"
 
 namespace redoguard {
@@ -15,6 +16,7 @@ struct FailoverOptions {
   std::optional<ProtectionMode> protection_mode;
   // Set by OperatorClient: the sites that it could not see to be standbys.
   std::vector<std::string> possible_primaries;
+  std::vector<std::string> storage_off_sites;  // Only their storage services are stated to be off.
 };
 
 // What running agents add to the statuses of the sites.
@@ -25,7 +27,7 @@ struct RecordConfirmations {
   bool has_outstanding_answer = false;
 };
 
-[[nodiscard]] Result<> check_undamaged(const std::string& site, const SiteStatus& status);
+[[nodiscard]] Result<> check_no_corruption(const std::string& site, const SiteStatus& status);
 // Fails if the storage of `site` is damaged or its disk is full.
 [[nodiscard]] Result<> check_storage_writable(const std::string& site, const SiteStatus& status);
 // Whether `site` runs, and holds a consistent copy of the database in any epoch.
@@ -37,28 +39,6 @@ struct RecordConfirmations {
 // Whether `site` holds a complete copy of another epoch that it cannot leave without a running primary.
 [[nodiscard]] bool is_deposed(const ClusterRecord& record, const std::string& site,
                               const SiteStatuses& statuses);
-// Whether `site` is promotable and known to hold every acknowledged commit.
-[[nodiscard]] Result<> check_eligibility(const ClusterRecord& record, const std::string& site,
-                                         const SiteStatuses& statuses);
-// The site protected commits in the current term, although its storage may have restarted since.
-[[nodiscard]] bool has_passed_barrier(const ClusterConfiguration& configuration, const std::string& site,
-                                      const SiteStatus& status);
-// The standby that the old primary has replaced, until the record confirms that return; otherwise empty. It
-// is closed during a promotion.
-[[nodiscard]] std::string find_previous_standby(const ClusterRecord& record);
-// Replaces check_eligibility for that old primary until it has passed its barrier. If this succeeds while
-// both sites are closed, `site` holds every commit once it has copied the tails of the previous standby.
-[[nodiscard]] Result<> check_returning_standby(const ClusterRecord& record, const std::string& site,
-                                               const SiteStatuses& statuses);
-// Succeeds if check_eligibility or check_returning_standby does.
-[[nodiscard]] Result<> check_takeover(const ClusterRecord& record, const std::string& site,
-                                      const SiteStatuses& statuses);
-// Fails if some site holds redo that the primary's disk must once have had. `statuses` includes the primary.
-[[nodiscard]] Result<> check_primary_disk(const ClusterRecord& record, const SiteStatuses& statuses);
-// Whether a primary whose storage restarted may open.
-[[nodiscard]] Result<> check_primary_verification(const ClusterRecord& record,
-                                                  const std::vector<SiteTopology>& sites,
-                                                  const SiteStatuses& statuses);
 // Fails if an unreachable site may have been promoted, or may have protected commits, under a later record.
 // The error is kUnavailable while an answer is outstanding.
 [[nodiscard]] Result<> check_record_current(const ClusterRecord& record,
@@ -74,28 +54,34 @@ struct RecordConfirmations {
                                                     const SiteStatuses& statuses, bool has_store_majority);
 
 // Returns `record` with a pending manual failover to `site`. The caller sets the promotion's id and time.
-[[nodiscard]] Result<ClusterRecord> plan_failover(const ClusterRecord& record, const std::string& site,
-                                                  const SiteStatuses& statuses,
+[[nodiscard]] Result<ClusterRecord> plan_failover(const ClusterRecord& record,
+                                                  const std::vector<SiteTopology>& sites,
+                                                  const std::string& site, const SiteStatuses& statuses,
                                                   const FailoverOptions& options, bool has_store_majority);
 [[nodiscard]] Result<> check_switchover(const ClusterRecord& record, const std::string& site,
                                         const SiteStatuses& statuses);
 // Refuses a site that cannot store the primary's redo, because every commit would wait for it.
 [[nodiscard]] Result<> check_new_synchronous_standby(const ClusterRecord& record, const std::string& site,
                                                      const SiteStatuses& statuses);
-// Of the stream that is furthest behind, on the primary's clock.
+// Exceeds every limit.
+inline constexpr Duration kUnknownLag = Duration::max();
+// Of the stream that is furthest behind, on the primary's clock; kUnknownLag if that has stepped back since.
 [[nodiscard]] Duration get_transport_lag(const SiteStatus& primary, const SiteStatus& standby);
+[[nodiscard]] std::string describe_transport_lag(const std::string& site, Duration lag);
 // Fails with kUnavailable, so that a command retries while the site receives its backlog.
 [[nodiscard]] Result<> check_transport_lag(const std::string& site, Duration lag);
-// An empty `synchronous_site` keeps the current one.
+// The arguments are those of ChangeProtection. A list that lacks the primary gets it as its first site, so
+// that it becomes the synchronous standby again after a failover.
 [[nodiscard]] Result<ClusterRecord> plan_protection_change(const ClusterRecord& record,
                                                            const std::vector<SiteTopology>& sites,
                                                            ProtectionMode mode,
-                                                           const std::string& synchronous_site);
+                                                           const std::string& synchronous_site,
+                                                           std::vector<std::string> standby_sites = {});
 
 // Whether `status` is that of a site that was promoted without the configuration store, and whose storage has
 // restarted and not opened since. It may be a clone, so it does not displace an open primary of another
 // history.
-[[nodiscard]] bool is_dormant_detached_site(const SiteStatus& status);
+[[nodiscard]] bool is_unverified_detached_site(const SiteStatus& status);
 // Whether one of `statuses` is an open primary, with running instances, in an epoch other than that of
 // `record`.
 [[nodiscard]] bool has_other_open_primary(const ClusterRecord& record, const SiteStatuses& statuses);

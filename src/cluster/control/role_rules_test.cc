@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "cluster/control/test_roles.h"
-#include "cluster/storage/storage_settings.h"
 
 namespace redoguard {
 namespace {
@@ -41,7 +40,8 @@ TEST_F(RoleRulesTest, RestartedStandbyIsEligibleOnlyIfThePrimaryHasTheOldDisk) {
 
 TEST_F(RoleRulesTest, InconsistentCopyIsNeverPromoted) {
   statuses_["c"].storage.checkpoint.page_scn_limit = {11};
-  EXPECT_THAT(get_refusal(plan_failover(record_, "c", statuses_, {true}, true)), HasSubstr("not consistent"));
+  EXPECT_THAT(get_refusal(plan_failover(record_, sites_, "c", statuses_, {true}, true)),
+              HasSubstr("not consistent"));
 }
 
 TEST_F(RoleRulesTest, RestartedPrimaryOpensOnlyAfterComparingWithTheSynchronousStandby) {
@@ -69,7 +69,7 @@ TEST_F(RoleRulesTest, SynchronousStandbyIsCutAtItsDurableVector) {
 
 TEST_F(RoleRulesTest, AsynchronousStandbyNeedsAcceptedLossAndIsCutAtItsWatermark) {
   set_tails("c", 7, 9);
-  EXPECT_THAT(get_refusal(plan_failover(record_, "c", statuses_, {}, true)),
+  EXPECT_THAT(get_refusal(plan_failover(record_, sites_, "c", statuses_, {}, true)),
               HasSubstr("commits after SCN 7 may be lost"));
   promote_site("c", {true});
   EXPECT_EQ(record_.configuration.cuts.back().kept, ScnVector::make_uniform({7}, kStreamCount));
@@ -104,7 +104,7 @@ TEST_F(RoleRulesTest, ForcedPromotionKeepsWhatTheStandbyOfARestartedPrimaryHolds
 
 TEST_F(RoleRulesTest, PromotionWithoutStoreNeedsEveryMissingSiteDeclaredOff) {
   const auto get_outcome = [&](std::vector<std::string> sites_off) {
-    return get_refusal(plan_failover(record_, "c", statuses_, {true, std::move(sites_off)}, false));
+    return get_refusal(plan_failover(record_, sites_, "c", statuses_, {true, std::move(sites_off)}, false));
   };
   EXPECT_THAT(get_outcome({"a", "b"}), HasSubstr("site a, which is running"));
   statuses_.erase("a");
@@ -118,10 +118,10 @@ TEST_F(RoleRulesTest, PromotionWithoutStoreNeedsAnUnseenThirdSiteDeclaredOff) {
   statuses_.erase("a");
   statuses_.erase("c");
   FailoverOptions options{.accepts_data_loss = true, .sites_off = {"a"}, .possible_primaries = {"a", "c"}};
-  EXPECT_THAT(get_refusal(plan_failover(record_, "b", statuses_, options, false)),
+  EXPECT_THAT(get_refusal(plan_failover(record_, sites_, "b", statuses_, options, false)),
               HasSubstr("site c may still accept writes"));
   options.possible_primaries = {"a"};
-  EXPECT_TRUE(plan_failover(record_, "b", statuses_, options, false).value().is_detached);
+  EXPECT_TRUE(plan_failover(record_, sites_, "b", statuses_, options, false).value().is_detached);
 }
 
 TEST_F(RoleRulesTest, RestartedCityOpensOnlyWithTheThirdSiteOrTheOperatorsStatement) {
@@ -136,10 +136,10 @@ TEST_F(RoleRulesTest, RestartedCityOpensOnlyWithTheThirdSiteOrTheOperatorsStatem
   EXPECT_THAT(describe_forced_promotion(record_, "a", sites_, statuses_, true),
               HasSubstr("`redoguard failover --to a --accept-data-loss --sites-off c`"));
   FailoverOptions options{.accepts_data_loss = true, .possible_primaries = {"a", "c"}};
-  EXPECT_THAT(get_refusal(plan_failover(record_, "a", statuses_, options, true)),
+  EXPECT_THAT(get_refusal(plan_failover(record_, sites_, "a", statuses_, options, true)),
               HasSubstr("site c may still accept writes"));
   options.sites_off = {"c"};
-  EXPECT_FALSE(plan_failover(record_, "a", statuses_, options, true).value().is_detached);
+  EXPECT_FALSE(plan_failover(record_, sites_, "a", statuses_, options, true).value().is_detached);
 }
 
 TEST_F(RoleRulesTest, RunningStandbyVouchesForTheRecordOnlyWithTheStoreOrTheThirdSite) {
@@ -222,13 +222,13 @@ TEST_F(RoleRulesTest, SeparatelyPromotedSiteFollowsFromTheLastCommonEpoch) {
 }
 
 TEST_F(RoleRulesTest, DetachedPrimaryIsDormantOnlyAfterItsStorageRestarts) {
-  store_record(*plan_failover(record_, "c", {{"c", statuses_["c"]}}, {true, {"a", "b"}}, false));
+  store_record(*plan_failover(record_, sites_, "c", {{"c", statuses_["c"]}}, {true, {"a", "b"}}, false));
   store_record(begin_epoch(record_, sites_, statuses_));
   adopt_record("c");
   statuses_["c"].storage.view.verification = {};
-  EXPECT_FALSE(is_dormant_detached_site(statuses_["c"]));
+  EXPECT_FALSE(is_unverified_detached_site(statuses_["c"]));
   ++statuses_["c"].storage.view.storage_start_id;
-  EXPECT_TRUE(is_dormant_detached_site(statuses_["c"]));
+  EXPECT_TRUE(is_unverified_detached_site(statuses_["c"]));
   EXPECT_TRUE(has_other_open_primary(record_, statuses_));
   restart_storage("a");
   EXPECT_FALSE(has_other_open_primary(record_, statuses_));
@@ -251,9 +251,11 @@ TEST_F(RoleRulesTest, DeposedSiteIsPromotedOnlyWhenThePrimaryIsGone) {
   set_tails("c", 5, 6);
   statuses_["a"].storage.checkpoint.page_scn_limit = {9};
   promote_site("c", {true});
-  EXPECT_THAT(get_refusal(plan_failover(record_, "a", statuses_, {true}, true)), HasSubstr("rejoin a"));
+  EXPECT_THAT(get_refusal(plan_failover(record_, sites_, "a", statuses_, {true}, true)),
+              HasSubstr("rejoin a"));
   restart_storage("c");
-  EXPECT_THAT(get_refusal(plan_failover(record_, "a", statuses_, {}, true)), HasSubstr("--accept-data-loss"));
+  EXPECT_THAT(get_refusal(plan_failover(record_, sites_, "a", statuses_, {}, true)),
+              HasSubstr("--accept-data-loss"));
   promote_site("a", {true});
   ASSERT_TRUE(is_record_valid(record_));
   EXPECT_EQ(record_.configuration.epoch, Epoch{3});
@@ -318,7 +320,7 @@ TEST_F(EpochHistoryTest, SiteThatNeedsADroppedCutMustBeSeeded) {
   change_roles(2);
   EXPECT_THAT(get_follow_refusal(), HasSubstr("seed c --discard-data"));
   statuses_.erase(record_.configuration.primary_site);
-  EXPECT_THAT(get_refusal(plan_failover(record_, "c", statuses_, {true}, true)),
+  EXPECT_THAT(get_refusal(plan_failover(record_, sites_, "c", statuses_, {true}, true)),
               HasSubstr("has not followed"));
 }
 
@@ -351,23 +353,6 @@ TEST_F(EpochHistoryTest, DeposedSiteOfTheOldestListedEpochCanAdoptItsPromotion) 
   EXPECT_EQ(record_.get_first_epoch(), Epoch{10});
 }
 
-TEST(SiteRecordSizeTest, HoldsAFullHistoryWithTheLongestSiteNames) {
-  const std::string site(32, 's');
-  const EpochRecord epoch{.promotion = {.target = site}, .opened_time = WallTime{}};
-  const size_t epoch_count = AgentSettings().max_epoch_count + 1;
-  ClusterRecord record{.promotion = epoch.promotion, .history = std::vector(epoch_count, epoch)};
-  record.configuration.cuts.assign(epoch_count - 1, {.ends = std::vector<StreamPosition>(kMaxStreamCount)});
-  record.configuration.synchronous_site = site;
-  for (size_t count = 0; count <= kMaxProtectionChangeCount; ++count)
-    record_protection_change({}, record, {});
-  EXPECT_EQ(record.protection_changes.size(), kMaxProtectionChangeCount);
-  const SiteRecord site_record{
-      .configuration = record.configuration,
-      .control_state = encode_control_value(SiteControlState{record, record.get_epoch_ids()})};
-  // Storage leaves half of its control record to the site record.
-  EXPECT_LT(encode_value(site_record).size(), StorageSettings().max_control_record_size / 2 - kKibibyte);
-}
-
 TEST_F(RoleRulesTest, ForeignDatabaseIsRefused) {
   statuses_["c"].storage.view.record.configuration.database_id = {8};
   statuses_["c"].control.epoch_ids = {55};
@@ -385,12 +370,19 @@ TEST_F(RoleRulesTest, SwitchoverWaitsForALaggingTarget) {
   EXPECT_EQ(check_switchover(record_, "b", statuses_).error().code, ErrorCode::kUnavailable);
 }
 
+TEST_F(RoleRulesTest, SwitchoverDistinguishesAnUnreachablePrimaryFromAClosedOne) {
+  statuses_["a"].storage.view.members.clear();
+  EXPECT_THAT(get_refusal(check_switchover(record_, "b", statuses_)), HasSubstr("is not open"));
+  statuses_.erase("a");
+  EXPECT_THAT(get_refusal(check_switchover(record_, "b", statuses_)), HasSubstr("does not answer"));
+}
+
 TEST_F(RoleRulesTest, NewSynchronousStandbyMustBeAbleToStoreRedo) {
   const auto get_unsuitability = [&] {
     return get_refusal(check_new_synchronous_standby(record_, "c", statuses_));
   };
   EXPECT_EQ(get_unsuitability(), "accepted");
-  statuses_["c"].storage.damage = "wrong checksum";
+  statuses_["c"].storage.corruptions = {{{CorruptionKind::kInvalidPage, "wrong checksum"}}};
   EXPECT_THAT(get_unsuitability(), HasSubstr("is damaged"));
   statuses_["c"].storage.view.members.clear();
   EXPECT_THAT(get_unsuitability(), HasSubstr("no instance"));

@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/control/export_rules.h"
 #include "cluster/control/messages.h"
+#include "cluster/control/protection_terms.h"
+#include "cluster/control/site_holds.h"
 #include "common/base/mutation.h"
 #include "common/protocol/applier_messages.h"
 
@@ -10,13 +13,10 @@ namespace redoguard {
 namespace {
 
 constexpr size_t kMaxQueuedRequestCount = 16;
-// Up to this lag, the retention limit does not apply to what a site has yet to receive. It exceeds the lag at
-// which `status` reports readiness by more than a takeover.
-constexpr Duration kMaxTransitLag = 5s;
 
 SiteRole get_expected_role(const ClusterRecord& record, const std::string& site) {
   if (record.is_restart_pending() ||
-      (record.promotion && (record.promotion->target == site || find_previous_standby(record) == site))) {
+      (record.promotion && (record.promotion->target == site || is_live_standby(record, site)))) {
     return SiteRole::kClosed;
   }
   return record.configuration.primary_site == site ? SiteRole::kPrimary : SiteRole::kStandby;
@@ -54,7 +54,10 @@ Task<> execute_request(RpcServer& server, Request request, Responder<Request> re
 }  // namespace
 
 SiteCoordinator::SiteCoordinator(RoleContext& context, RpcServer& server)
-    : context_(context), promotion_driver_(context), primary_supervisor_(context), timer_(context.loop) {
+    : context_(context),
+      promotion_driver_(context),
+      primary_supervisor_(context, [this] { schedule_step(); }),
+      timer_(context.loop) {
   handle_operator_request<StartFailover>(server, [this](const RoleInputs& inputs, const auto& request) {
     return promotion_driver_.start_manual_failover(inputs, request);
   });
@@ -65,7 +68,10 @@ SiteCoordinator::SiteCoordinator(RoleContext& context, RpcServer& server)
     return promotion_driver_.start_switchover(inputs, request.is_dry_run);
   });
   handle_operator_request<ChangeProtection>(server, [this](const RoleInputs& inputs, const auto& request) {
-    return primary_supervisor_.change_protection(inputs, request.mode, request.synchronous_site);
+    return primary_supervisor_.change_protection(inputs, request);
+  });
+  handle_operator_request<ChangeMaintenance>(server, [this](const RoleInputs& inputs, const auto& request) {
+    return primary_supervisor_.change_maintenance(inputs, request);
   });
   server.handle_request<GetKnownRecord>([this, &server](GetKnownRecord, auto responder) {
     const std::optional<ClusterRecord>& record = context_.observer.get_newest_record();
@@ -164,7 +170,7 @@ Task<StepResult> SiteCoordinator::execute_step(const RoleInputs& inputs) {
   }
 
   if (!inputs.forks.empty()) co_return co_await resolve_forks(inputs);
-  if (record.is_detached && is_dormant_detached_site(status)) {
+  if (record.is_detached && is_unverified_detached_site(status)) {
     if (!context_.observer.are_peers_current()) co_return context_.settings.retry_interval;
     if (has_other_open_primary(record, inputs.statuses)) {
       co_return make_error(ErrorCode::kConflict,
@@ -228,8 +234,7 @@ Task<StepResult> SiteCoordinator::follow_epoch(const RoleInputs& inputs) {
   const ClusterRecord& record = inputs.record;
   const SiteStatus& status = inputs.get_own_status();
   const Result<FollowPlan> plan = plan_following(record, inputs.site, status);
-  const bool is_blocked = !plan || plan->needs_rewind ||
-                          (plan->needs_export && status.control.exported_epoch_id != record.get_epoch_id());
+  const bool is_blocked = !plan || plan->needs_rewind || is_export_pending(record, inputs.site, status);
   // kEmpty ends the applier's role and clears the verification. A site that is named primary must not keep
   // one that an old disk obtained as a standby of an earlier epoch.
   const bool is_restarted_primary =
@@ -238,9 +243,12 @@ Task<StepResult> SiteCoordinator::follow_epoch(const RoleInputs& inputs) {
   const SiteRole closed_role =
       needs_empty_role || status.get_role() == SiteRole::kEmpty ? SiteRole::kEmpty : SiteRole::kClosed;
 
+  // Storage judges a truncation by the stored record.
+  const ClusterRecord& stored_record = *status.control.newest_record;
+  const bool needs_new_record = stored_record.get_id() != record.get_id() &&
+                                (is_blocked || is_export_pending(stored_record, inputs.site, status));
   // The plan counts only once the tails are final.
-  if (status.get_role() != closed_role ||
-      (is_blocked && status.control.newest_record->get_id() != record.get_id())) {
+  if (status.get_role() != closed_role || needs_new_record) {
     auto task = context_.update_site_record(inputs, closed_role, status.get_configuration(), status.control);
     co_return co_await task;
   }
@@ -284,21 +292,23 @@ bool SiteCoordinator::is_role_change_stalled(const ClusterRecord& record) const 
              context_.settings.switchover_timeout;
 }
 
-// The store is behind after a promotion without it, and after it has lost its own data.
+// The store is behind after a promotion without it, after it has lost its own data, and while it holds the
+// record only under kReleasedRecordKey.
 bool SiteCoordinator::is_store_behind(const ClusterRecord& record) const {
   const ClusterObserver& observer = context_.observer;
   const std::optional<ClusterRecord>& stored = observer.get_snapshot().record;
   if (observer.get_store_uptime() == Duration::zero() || !observer.are_peers_current()) return false;
   if (!stored) return record.is_initialized;
+  if (observer.get_snapshot().record_revision == 0 && context_.is_stored(record)) return true;
   return stored->configuration.database_id == record.configuration.database_id &&
          compare_records(*stored, record) == RecordOrder::kAncestor;
 }
 
 // Usually the snapshot is merely outdated; then the condition fails and the transaction refreshes it.
 Task<StepResult> SiteCoordinator::restore_stored_record(const RoleInputs& inputs) {
-  auto task =
-      context_.observer.execute_transaction({{{kRecordKey, context_.observer.get_snapshot().record_revision}},
-                                             {{kRecordKey, encode_control_value(inputs.record)}}});
+  StoreTransaction write{{{kRecordKey, context_.observer.get_snapshot().record_revision}},
+                         {{kRecordKey, encode_control_value(inputs.record)}, {kReleasedRecordKey, {}}}};
+  auto task = context_.observer.execute_transaction(std::move(write));
   const Result<bool> is_applied = co_await task;
   if (is_applied.value_or(false)) {
     spdlog::warn("wrote configuration version {} to etcd, which was behind",
@@ -324,7 +334,6 @@ void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
   const TimePoint now = context_.loop.get_time();
   if (now < maintenance_time_) return;
   maintenance_time_ = now + 2 * context_.settings.peer_poll_interval;
-  const ClusterRecord& record = inputs.record;
 
   // No step waits for this answer, so a paused applier delays no promotion.
   const Assignment applier = inputs.get_own_status().storage.view.applier;
@@ -338,36 +347,26 @@ void SiteCoordinator::perform_maintenance(const RoleInputs& inputs) {
                       });
   }
 
-  // Any site can become the primary, so each keeps what every other one may still need. A site of unknown
-  // state or of an earlier epoch holds back all redo, up to storage's retention limit.
-  ReleaseRedo request{std::vector(record.configuration.stream_count, RedoOffset{UINT64_MAX}), kMaxScn};
-  request.received_offsets = request.offsets;
-  for (const auto& [site, peer] : context_.observer.get_peers()) {
-    const bool is_known = peer.last_status && peer.last_status->is_in_epoch_of(record);
-    request.has_seeding_peer |= is_known && peer.is_reachable && peer.last_status->control.copy;
-    Checkpoint checkpoint = is_known ? peer.last_status->get_recovery_checkpoint() : Checkpoint{};
-    checkpoint.starts.resize(request.offsets.size());
-    request.checkpoint_scn = std::min(request.checkpoint_scn, checkpoint.scn);
-    const bool keeps_up = peer.is_reachable && peer.last_status && !peer.last_status->is_empty() &&
-                          !peer.last_status->is_foreign_to(record) &&
-                          get_transport_lag(inputs.get_own_status(), *peer.last_status) <= kMaxTransitLag;
-    for (StreamIndex stream = 0; stream < request.offsets.size(); ++stream) {
-      if (keeps_up) {
-        request.received_offsets[stream] =
-            std::min(request.received_offsets[stream], peer.last_status->storage.streams[stream].tail.offset);
-      }
-      request.offsets[stream] = std::min(request.offsets[stream], checkpoint.starts[stream].offset);
+  update_holds(inputs);
+}
+
+void SiteCoordinator::update_holds(const RoleInputs& inputs) {
+  const SiteStatus& status = inputs.get_own_status();
+  const bool is_void_export_due = poll_void_export(inputs);
+  // The other sites' offsets, and the state of the export, are those of the record's epoch.
+  if (!status.is_in_epoch_of(inputs.record)) return;
+  const auto send_request = [&](const auto& request) {
+    context_.clients.send_storage_request(inputs.site, request, context_.settings.storage_timeout);
+  };
+  for (const RetentionHold& hold : compute_site_holds(inputs.record, status, context_.observer)) {
+    if (!hold.offsets.empty()) {
+      send_request(StoreHold{hold});
+    } else if (status.storage.find_hold(hold.owner) != nullptr) {
+      send_request(ReleaseHold{hold.owner});
     }
   }
-  if (poll_void_export(inputs)) {
-    // Storage then recycles no redo, and keeps the values that the void records reference.
-    request.received_offsets.clear();
-    request.checkpoint_scn = {};
-  }
-  // In another epoch these offsets may name redo that is still to be exported.
-  if (inputs.get_own_status().is_in_epoch_of(record)) {
-    context_.clients.send_storage_request(inputs.site, request, context_.settings.storage_timeout);
-  }
+  if (!is_void_export_due && status.storage.find_hold(kVoidExportHoldOwner) != nullptr)
+    send_request(ReleaseHold{kVoidExportHoldOwner, status.storage.view.record.revision});
 }
 
 }  // namespace redoguard

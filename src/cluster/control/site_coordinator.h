@@ -37,6 +37,7 @@ class SiteCoordinator {
   // Whether the site retains void redo that is not known to be exported. If so, asks the storage process.
   bool poll_void_export(const RoleInputs& inputs);
   void perform_maintenance(const RoleInputs& inputs);
+  void update_holds(const RoleInputs& inputs);
 
   RoleContext& context_;
   PromotionDriver promotion_driver_;

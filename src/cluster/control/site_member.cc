@@ -37,10 +37,10 @@ bool SiteMember::is_rejoining() const {
 void SiteMember::handle_tick() {
   tick_timer_->start_after(settings_.membership_renewal_interval);
   late_response_detector_.count_tick();
-  storage_detector_.count_silence(loop_.get_time());
+  storage_detector_.advance_timeout(loop_.get_time());
   if (storage_detector_.has_failed()) report_storage_failure("it does not answer");
   if (!rejoin_detector_.has_failed()) {
-    rejoin_detector_.count_silence(loop_.get_time());
+    rejoin_detector_.advance_timeout(loop_.get_time());
     if (rejoin_detector_.has_failed()) on_change_();
   }
   // An instance that sends but does not receive would otherwise stay a member, although it can do no work.

@@ -3,7 +3,8 @@
 namespace redoguard {
 
 bool SiteStatus::has_page_that_primary_lost() const {
-  return (get_role() == SiteRole::kStandby || get_role() == SiteRole::kClosed) && storage.has_newer_page;
+  return (get_role() == SiteRole::kStandby || get_role() == SiteRole::kClosed) &&
+         storage.corruptions.has_corruption(CorruptionKind::kNewerPage);
 }
 
 std::vector<StreamPosition> SiteStatus::get_tails() const {
@@ -54,6 +55,15 @@ Result<SiteStatus> decode_site_status(Result<StorageStatus> storage) {
 const SiteStatus* find_site_status(const SiteStatuses& statuses, const std::string& site) {
   const auto entry = statuses.find(site);
   return entry == statuses.end() ? nullptr : &entry->second;
+}
+
+std::vector<std::string> list_unreachable_sites(const std::vector<SiteTopology>& sites,
+                                                const SiteStatuses& statuses) {
+  std::vector<std::string> names;
+  for (const SiteTopology& site : sites) {
+    if (!statuses.contains(site.name)) names.push_back(site.name);
+  }
+  return names;
 }
 
 }  // namespace redoguard

@@ -19,6 +19,10 @@ struct SiteStatus {
     return storage.view.record.configuration;
   }
   [[nodiscard]] bool is_verified() const { return storage.view.verification.protection_term != 0; }
+  // The last protection term whose barrier the site has passed, also before a restart of its storage.
+  [[nodiscard]] uint64_t get_verified_term() const {
+    return std::max(control.verified_term, storage.view.verification.protection_term);
+  }
   // The site has no database, or an incomplete copy.
   [[nodiscard]] bool is_empty() const { return control.epoch_ids.empty() || control.copy; }
   [[nodiscard]] bool is_foreign_to(const ClusterRecord& record) const {
@@ -30,10 +34,12 @@ struct SiteStatus {
   [[nodiscard]] bool is_open_primary_of(const ClusterRecord& record) const {
     return get_role() == SiteRole::kPrimary && is_verified() && is_in_epoch_of(record);
   }
-  // Only the applier detects a lost page write, so its failure counts as damage of the site's storage.
+  // The applier's failure counts as corruption of the site, also before storage has recorded it.
   void add_apply_failure(const ApplierStatus& applier) {
-    storage.has_newer_page |= applier.has_newer_page;
-    if (storage.damage.empty() || applier.has_newer_page) storage.damage = applier.failure;
+    if (applier.failure.empty()) return;
+    storage.corruptions.add_corruption(
+        {applier.has_newer_page ? CorruptionKind::kNewerPage : CorruptionKind::kApplyFailure,
+         applier.failure});
   }
   // Where the site needs redo from. During a seed or rewind, `storage.checkpoint` can still be that of the
   // dropped history. `starts` is empty while the copy has not selected them.
@@ -54,5 +60,7 @@ using SiteStatuses = std::map<std::string, SiteStatus>;  // Of the reachable sit
 [[nodiscard]] Result<SiteControlState> decode_control_state(const SiteRecord& record);
 [[nodiscard]] Result<SiteStatus> decode_site_status(Result<StorageStatus> storage);
 [[nodiscard]] const SiteStatus* find_site_status(const SiteStatuses& statuses, const std::string& site);
+[[nodiscard]] std::vector<std::string> list_unreachable_sites(const std::vector<SiteTopology>& sites,
+                                                              const SiteStatuses& statuses);
 
 }  // namespace redoguard

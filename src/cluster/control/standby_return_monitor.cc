@@ -19,7 +19,8 @@ constexpr Duration kMaxSampleAge = 500ms;
 constexpr Duration kBarrierTimeout = 1s;
 constexpr Duration kStallDetectionTime =
     failure_timing::kLoopStallTimeout + 2 * failure_timing::kLoopCheckInterval;
-// The required stable period doubles after each return in which the site did not pass its barrier.
+// The required stable period doubles after each return that is undone within kLastingReturnDuration.
+constexpr Duration kLastingReturnDuration = 60s;
 constexpr int kMaxDoublingCount = 7;
 
 static_assert(kBarrierTimeout < failure_timing::kOutageTimeout);
@@ -36,13 +37,18 @@ void StandbyReturnMonitor::observe_step(const RoleInputs& inputs) {
   if (std::exchange(epoch_id_, record.get_epoch_id()) != record.get_epoch_id()) {
     return_count_ = 0;
     barrier_deadline_ = {};
-    is_return_pending_ = false;
+    preferred_site_.clear();
   }
-  const bool was_return_pending = std::exchange(is_return_pending_, is_standby_return_pending(record));
-  if (is_return_pending_) {
-    if (!std::exchange(is_sampling_, true)) tasks_.start_task(sample_standby(inputs));
-  } else if (was_return_pending && record.configuration.synchronous_site == record.preferred_standby) {
-    spdlog::info("the old primary is the synchronous standby: site={}", record.preferred_standby);
+  const std::string previous_site =
+      std::exchange(preferred_site_, find_preferred_standby(record, inputs.statuses));
+  if (!is_standby_return_pending(record) && context_.loop.get_time() - return_time_ > kLastingReturnDuration)
+    return_count_ = 0;
+  if (preferred_site_ != previous_site) period_.reset();
+  if (!preferred_site_.empty() && !std::exchange(is_sampling_, true))
+    tasks_.start_task(sample_standby(inputs));
+  if (!previous_site.empty() && record.configuration.synchronous_site == previous_site) {
+    spdlog::info("the preferred site is the synchronous standby again: site={}", previous_site);
+    return_time_ = context_.loop.get_time();
     barrier_deadline_ = context_.loop.get_time() + kBarrierTimeout;
     apply_check_ =
         ApplyCheck{record.configuration.protection_term, context_.loop.get_time() + kStallDetectionTime};
@@ -63,11 +69,12 @@ void StandbyReturnMonitor::observe_step(const RoleInputs& inputs) {
 std::optional<ClusterRecord> StandbyReturnMonitor::plan_return(const RoleInputs& inputs) const {
   const Duration required_duration =
       context_.settings.standby_stability_duration * (1 << std::min(return_count_, kMaxDoublingCount));
-  if (!has_recent_sample() || period_->protection_term != inputs.record.configuration.protection_term ||
+  if (preferred_site_.empty() || !has_recent_sample() ||
+      period_->protection_term != inputs.record.configuration.protection_term ||
       period_->end_time - period_->start_time < required_duration) {
     return std::nullopt;
   }
-  return plan_standby_return(inputs.record, inputs.statuses);
+  return plan_standby_return(inputs.record, preferred_site_);
 }
 
 bool StandbyReturnMonitor::has_recent_sample() const {
@@ -75,12 +82,13 @@ bool StandbyReturnMonitor::has_recent_sample() const {
 }
 
 Task<> StandbyReturnMonitor::sample_standby(RoleInputs inputs) {
-  std::optional<SiteView> view = co_await fetch_view_if_current(inputs);
+  const std::string site = preferred_site_;
+  std::optional<SiteView> view = co_await fetch_view_if_current(inputs, site);
   const bool is_healthy = co_await is_primary_healthy();
   is_sampling_ = false;
   const TimePoint now = context_.loop.get_time();
   const uint64_t protection_term = inputs.record.configuration.protection_term;
-  if (!view || !is_healthy) {
+  if (!view || !is_healthy || site != preferred_site_) {
     period_.reset();
   } else if (has_recent_sample() && period_->protection_term == protection_term &&
              period_->view.storage_start_id == view->storage_start_id &&
@@ -132,8 +140,8 @@ Task<bool> StandbyReturnMonitor::is_primary_healthy() {
   co_return writer->is_open && writer->oldest_append_age <= kMaxTransportLag;
 }
 
-Task<std::optional<SiteView>> StandbyReturnMonitor::fetch_view_if_current(RoleInputs& inputs) {
-  const std::string& site = inputs.record.preferred_standby;
+Task<std::optional<SiteView>> StandbyReturnMonitor::fetch_view_if_current(RoleInputs& inputs,
+                                                                          std::string site) {
   const SiteStatus* last_status = find_site_status(inputs.statuses, site);
   const Duration round_trip = last_status ? last_status->round_trip : Duration{};
   co_await timer_.wait_for(get_max_transport_lag(round_trip));

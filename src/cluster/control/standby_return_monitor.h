@@ -4,8 +4,8 @@
 
 namespace redoguard {
 
-// On the primary's coordinator: decides when ClusterRecord::preferred_standby becomes the synchronous
-// standby.
+// On the primary's coordinator: decides when the result of find_preferred_standby becomes the
+// synchronous standby.
 class StandbyReturnMonitor {
  public:
   explicit StandbyReturnMonitor(RoleContext& context) : context_(context), timer_(context.loop) {}
@@ -42,18 +42,19 @@ class StandbyReturnMonitor {
   // Returns nothing if apply has failed, a loop of its instance has stalled, or the data files do not answer.
   Task<std::optional<ApplierStatus>> fetch_applier_if_healthy(const std::string& site, const SiteView& view);
   // Returns nothing unless the preferred standby stores and applies redo with little lag.
-  Task<std::optional<SiteView>> fetch_view_if_current(RoleInputs& inputs);
+  Task<std::optional<SiteView>> fetch_view_if_current(RoleInputs& inputs, std::string site);
   // No site can take over between the change and the barrier, which a failing primary would never complete.
   Task<bool> is_primary_healthy();
   [[nodiscard]] bool has_recent_sample() const;
 
   RoleContext& context_;
   uint64_t epoch_id_ = 0;
-  int return_count_ = 0;  // In that epoch.
+  int return_count_ = 0;  // In that epoch, and since the last return that lasted.
   std::optional<StablePeriod> period_;
   std::optional<ApplyCheck> apply_check_;
   TimePoint barrier_deadline_;
-  bool is_return_pending_ = false;
+  TimePoint return_time_;
+  std::string preferred_site_;  // At the last step.
   bool is_sampling_ = false;
   InterruptibleTimer timer_;
   TaskScope tasks_;

@@ -1,5 +1,6 @@
 #include "cluster/control/standby_selection.h"
 
+#include "cluster/control/maintenance_rules.h"
 #include "cluster/control/role_rules.h"
 
 namespace redoguard {
@@ -39,10 +40,36 @@ std::pair<Suitability, bool> get_rank(const ClusterRecord& record, const std::st
           was_primary};
 }
 
+// The listed standbys that precede the synchronous one; all if that is unlisted.
+std::vector<std::string> list_preceding_standbys(const ClusterRecord& record) {
+  if (record.configuration.protection_mode == ProtectionMode::kMaximumPerformance) return {};
+  std::vector<std::string> sites = list_listed_standbys(record);
+  sites.erase(std::ranges::find(sites, record.configuration.synchronous_site), sites.end());
+  return sites;
+}
+
 }  // namespace
+
+std::vector<std::string> get_standby_sites(const ClusterRecord& record) {
+  if (!record.standby_sites.empty()) return record.standby_sites;
+  std::vector<std::string> sites{record.configuration.primary_site, record.configuration.synchronous_site};
+  std::erase(sites, "");
+  return sites;
+}
+
+std::vector<std::string> list_listed_standbys(const ClusterRecord& record) {
+  std::vector<std::string> sites = get_standby_sites(record);
+  std::erase(sites, record.configuration.primary_site);
+  return sites;
+}
+
+bool has_listed_standby(const ClusterRecord& record) {
+  return std::ranges::count(list_listed_standbys(record), record.configuration.synchronous_site) != 0;
+}
 
 Result<> check_standby_candidate(const ClusterRecord& record, const std::string& site,
                                  const SiteStatuses& statuses) {
+  if (Result<> result = check_not_in_maintenance(record, site); !result) return result;
   if (Result<> copy = check_complete_copy(record, site, statuses); !copy) return copy;
   const SiteStatus& status = statuses.at(site);
   if (Result<> health = check_storage_writable(site, status); !health) return health;
@@ -50,7 +77,7 @@ Result<> check_standby_candidate(const ClusterRecord& record, const std::string&
   if (primary != nullptr && has_redo_gap(*primary, status)) {
     return make_error(ErrorCode::kConflict, "the primary has recycled redo that site {} needs", site);
   }
-  if (status.is_in_epoch_of(record) || can_follow_unaided(record, site, status) ||
+  if (status.is_in_epoch_of(record) || can_adopt_epoch(record, site, status) ||
       can_rejoin_automatically(record, site, status)) {
     return {};
   }
@@ -59,12 +86,14 @@ Result<> check_standby_candidate(const ClusterRecord& record, const std::string&
 
 std::string select_synchronous_site(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
                                     const SiteStatuses& statuses) {
-  std::optional<std::tuple<std::pair<Suitability, bool>, Duration, bool, std::string>> best;
+  const std::vector<std::string> listed_sites = list_listed_standbys(record);
+  std::optional<std::tuple<std::pair<Suitability, bool>, ptrdiff_t, Duration, bool, std::string>> best;
   for (const SiteTopology& site : sites) {
     if (site.name == record.configuration.primary_site) continue;
     const auto rank = get_rank(record, site.name, statuses);
     const std::tuple order(
-        rank, rank.first < Suitability::kUnavailable ? statuses.at(site.name).round_trip : Duration{},
+        rank, std::ranges::find(listed_sites, site.name) - listed_sites.begin(),
+        rank.first < Suitability::kUnavailable ? statuses.at(site.name).round_trip : Duration{},
         site.name != record.configuration.synchronous_site, site.name);
     if (!best || order < *best) best = order;
   }
@@ -83,34 +112,33 @@ std::optional<std::string> find_better_standby(const ClusterRecord& record,
   return site;
 }
 
+std::string select_store_leader_site(const ClusterRecord& record) {
+  const std::vector<std::string> sites = list_listed_standbys(record);
+  return sites.size() > 1 ? sites[1] : record.configuration.synchronous_site;
+}
+
 Duration add_distance_margin(Duration round_trip) { return 2 * round_trip + 5ms; }
 
 bool is_standby_return_pending(const ClusterRecord& record) {
-  return !record.preferred_standby.empty() &&
-         record.preferred_standby != record.configuration.synchronous_site &&
-         record.configuration.protection_mode != ProtectionMode::kMaximumPerformance;
+  return !list_preceding_standbys(record).empty();
 }
 
-std::optional<ClusterRecord> plan_standby_return(const ClusterRecord& record, const SiteStatuses& statuses) {
-  if (!is_standby_return_pending(record) ||
-      !check_standby_candidate(record, record.preferred_standby, statuses)) {
-    return std::nullopt;
+std::string find_preferred_standby(const ClusterRecord& record, const SiteStatuses& statuses) {
+  for (const std::string& site : list_preceding_standbys(record)) {
+    if (check_standby_candidate(record, site, statuses)) return site;
   }
-  ClusterRecord next = record;
-  const SiteStatus* standby = find_site_status(statuses, record.configuration.synchronous_site);
-  if (standby != nullptr &&
-      statuses.at(record.preferred_standby).round_trip > add_distance_margin(standby->round_trip)) {
-    next.preferred_standby.clear();
-  } else {
-    next.configuration.synchronous_site = record.preferred_standby;
-    next.is_standby_provisional = true;
-  }
-  return next;
+  return {};
+}
+
+ClusterRecord plan_standby_return(ClusterRecord record, const std::string& site) {
+  record.allows_unlisted_standby |= !has_listed_standby(record);
+  record.configuration.synchronous_site = site;
+  return record;
 }
 
 ClusterRecord confirm_synchronous_standby(ClusterRecord record) {
-  record.is_standby_provisional = false;
-  if (record.preferred_standby == record.configuration.synchronous_site) record.preferred_standby.clear();
+  record.first_live_term = record.configuration.protection_term;
+  if (has_listed_standby(record)) record.allows_unlisted_standby = false;
   return record;
 }
 

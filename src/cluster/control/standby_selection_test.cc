@@ -1,5 +1,6 @@
 #include "cluster/control/standby_selection.h"
 
+#include "cluster/control/export_rules.h"
 #include "cluster/control/test_roles.h"
 
 namespace redoguard {
@@ -42,12 +43,12 @@ TEST_F(StandbySelectionTest, ReturningSiteIsBetterThanAnUnreachableOne) {
   statuses_.erase("c");
   auto old_primary = statuses_.extract("a");
   promote_site("b");
-  EXPECT_TRUE(record_.is_standby_provisional);
+  EXPECT_TRUE(record_.allows_unlisted_standby);
   EXPECT_EQ(find_better_standby(record_, sites_, statuses_), std::nullopt);
   statuses_.insert(std::move(old_primary));
   EXPECT_EQ(find_better_standby(record_, sites_, statuses_), "a");
   EXPECT_FALSE(plan_protection_change(record_, sites_, ProtectionMode::kMaximumProtection, "c")
-                   ->is_standby_provisional);
+                   ->allows_unlisted_standby);
 }
 
 TEST_F(StandbySelectionTest, OldPrimaryNeedsTheOperatorAfterAForkOfItsEpochOrForARewind) {
@@ -70,10 +71,11 @@ TEST_F(StandbySelectionTest, OldPrimaryIsPreferredUntilItIsConfirmedOrTheOperato
     const auto next = plan_protection_change(record_, sites_, ProtectionMode::kMaximumAvailability, site);
     EXPECT_EQ(is_standby_return_pending(*next), site.empty());
   }
-  const ClusterRecord next = plan_standby_return(record_, statuses_).value();
+  const ClusterRecord next = plan_standby_return(record_, find_preferred_standby(record_, statuses_));
   EXPECT_EQ(next.configuration.synchronous_site, "a");
-  EXPECT_TRUE(next.is_standby_provisional);
-  EXPECT_EQ(confirm_synchronous_standby(next).preferred_standby, "");
+  EXPECT_TRUE(next.allows_unlisted_standby);
+  EXPECT_FALSE(confirm_synchronous_standby(next).allows_unlisted_standby);
+  EXPECT_FALSE(is_standby_return_pending(next));
 }
 
 TEST_F(StandbySelectionTest, ReturningStandbyIsReplaceableAfterAFurtherEpochOfThePrimary) {
@@ -82,7 +84,34 @@ TEST_F(StandbySelectionTest, ReturningStandbyIsReplaceableAfterAFurtherEpochOfTh
   next.promotion = Promotion{++last_promotion_id_, "b", PromotionReason::kRestart, true, true};
   store_record(begin_epoch(next, sites_, statuses_));
   for (const SiteTopology& site : sites_) adopt_record(site.name);
-  EXPECT_EQ(find_better_standby(plan_standby_return(record_, statuses_).value(), sites_, statuses_), "c");
+  EXPECT_EQ(find_better_standby(plan_standby_return(record_, find_preferred_standby(record_, statuses_)),
+                                sites_, statuses_),
+            "c");
+}
+
+TEST_F(StandbySelectionTest, FollowsTheOrderOfTheList) {
+  sites_.push_back({"d", 2});
+  statuses_["d"] = statuses_["c"];
+  statuses_["d"].round_trip = 3ms;
+  store_record(*plan_protection_change(record_, sites_, ProtectionMode::kMaximumProtection, "b", {"b", "d"}));
+  EXPECT_EQ(record_.standby_sites, (std::vector<std::string>{"a", "b", "d"}));
+  EXPECT_EQ(select_store_leader_site(record_), "d");
+  promote_site("b");
+  EXPECT_EQ(record_.configuration.synchronous_site, "d");
+  EXPECT_EQ(find_preferred_standby(record_, statuses_), "a");
+  EXPECT_FALSE(confirm_synchronous_standby(record_).allows_unlisted_standby);
+  statuses_.erase("a");
+  EXPECT_EQ(find_preferred_standby(record_, statuses_), "");
+}
+
+TEST_F(StandbySelectionTest, RefusesAnInvalidList) {
+  const auto get_outcome = [&](std::vector<std::string> list) {
+    return get_refusal(
+        plan_protection_change(record_, sites_, ProtectionMode::kMaximumProtection, "b", list));
+  };
+  EXPECT_EQ(get_outcome({"b", "c", "b"}), "--sync-standby names b twice");
+  EXPECT_EQ(get_outcome({"b", "x"}), "--sync-standby names x, which is not a standby site");
+  EXPECT_EQ(get_outcome({"c"}), "the list of standbys lacks site b");
 }
 
 // The storage of a primary with a hanging disk still answers, and has all redo.

@@ -3,6 +3,7 @@
 #include <bitset>
 #include <map>
 
+#include "common/protocol/failure_timing.h"
 #include "common/runtime/configuration_store.h"
 
 namespace redoguard {
@@ -12,10 +13,15 @@ class StoreMemberHealth {
  public:
   // Returns whether a member has answered slowly, and the next probe may confirm a slow leader.
   bool add_probe(const std::vector<StoreMemberStatus>& statuses);
-  // The first timeout of an outage makes the leader count as slow until a probe shows otherwise. The leases
-  // are about to lapse then, and two slow probes would take seconds.
+  // For a probe with a short timeout, which shows only whether the leader alone reports its status late.
+  void compare_round_trips(const std::vector<StoreMemberStatus>& statuses);
+  // A timeout makes the leader suspected. It counts as slow as soon as there is evidence against it alone,
+  // because the leases are about to lapse, and two slow probes would take seconds.
   void observe_downtime(Duration store_downtime);
-  [[nodiscard]] bool is_store_unavailable() const { return is_store_unavailable_; }
+  [[nodiscard]] bool is_store_unavailable() const {
+    return store_downtime_ > failure_timing::kStoreRequestTimeout;
+  }
+  [[nodiscard]] bool is_overloaded() const;
 
   // The members that were unreachable or could not vote in the last probe.
   [[nodiscard]] std::vector<std::string> list_unusable_members() const;
@@ -37,15 +43,19 @@ class StoreMemberHealth {
     SlowProbes slow_votes;  // The read was slow even without the round trip to the member.
   };
 
-  [[nodiscard]] bool is_overloaded() const;
+  [[nodiscard]] bool is_own_link_slow() const;
+  void confirm_suspicion();
+  void resolve_suspicion(const std::vector<StoreMemberStatus>& statuses);
 
   std::map<std::string, Member> members_;
   SlowProbes delayed_probes_;    // No member reported its status promptly.
   SlowProbes slow_round_trips_;  // Even the nearest member was distant.
   int transfer_debt_ = 0;        // The credit that transfers have used and probes have not earned again.
   std::string leader_site_;      // The last selected one.
-  bool is_store_unavailable_ = false;
-  bool is_probe_outdated_ = false;  // The running probe measures the leader that is being replaced.
+  Duration store_downtime_{};
+  bool is_leader_suspected_ = false;    // It led during a timeout that may be due to a stall of all members.
+  bool is_leader_status_late_ = false;  // The result of compare_round_trips.
+  bool is_probe_outdated_ = false;      // The running probe measures the leader that is being replaced.
 };
 
 }  // namespace redoguard

@@ -19,6 +19,7 @@ class StoreMemberHealthTest : public testing::Test {
     }
     for (int index = 0; index < count; ++index) health_.add_probe(statuses);
   }
+  void report_silent_leader() { health_.compare_round_trips({{"a", true, true, 1ms}, {"b"}, {"c"}}); }
   std::string select_leader() { return health_.select_leader_site({"b", "c"}, "a"); }
 
   StoreMemberHealth health_;
@@ -43,6 +44,7 @@ TEST_F(StoreMemberHealthTest, LeaderLeavesASlowMemberUntilItHasRecovered) {
 TEST_F(StoreMemberHealthTest, FirstTimeoutMovesTheLeaderOnce) {
   add_probes(4, "");
   EXPECT_EQ(select_leader(), "b");
+  report_silent_leader();
   health_.observe_downtime(500ms);
   EXPECT_EQ(select_leader(), "b");
   for (const Duration downtime : {700ms, 800ms}) {
@@ -57,8 +59,53 @@ TEST_F(StoreMemberHealthTest, FirstTimeoutMovesTheLeaderOnce) {
   EXPECT_EQ(select_leader(), "b");
 }
 
+TEST_F(StoreMemberHealthTest, StallOfAllMembersMovesNoLeader) {
+  for (const char* absent_members : {"", "abc"}) {
+    add_probes(4, "");
+    EXPECT_EQ(select_leader(), "b");
+    for (const Duration downtime : {700ms, 1700ms, 2700ms, 3700ms, 0ms}) {
+      health_.observe_downtime(downtime);
+      add_probes(1, "abc", absent_members);
+      EXPECT_EQ(select_leader(), "");
+    }
+    add_probes(1, "");
+    EXPECT_EQ(select_leader(), "b");
+  }
+}
+
+TEST_F(StoreMemberHealthTest, PromptReadThroughAnotherMemberConfirmsTheSuspicion) {
+  EXPECT_EQ(select_leader(), "b");
+  health_.observe_downtime(700ms);
+  add_probes(1, "b");
+  EXPECT_EQ(select_leader(), "c");
+}
+
+TEST_F(StoreMemberHealthTest, ReadsThatEndTogetherWithAStallMoveNoLeader) {
+  EXPECT_EQ(select_leader(), "b");
+  for (const Duration downtime : {700ms, 0ms}) health_.observe_downtime(downtime);
+  health_.add_probe(
+      {{"a", true, true, 50ms, 380ms}, {"b", true, true, 5ms, 425ms}, {"c", true, true, 30ms, 430ms}});
+  EXPECT_EQ(select_leader(), "");
+  add_probes(1, "");
+  EXPECT_EQ(select_leader(), "b");
+}
+
+TEST_F(StoreMemberHealthTest, SecondTimeoutWithoutAPromptReadMovesTheLeader) {
+  EXPECT_EQ(select_leader(), "b");
+  for (const Duration downtime : {700ms, 100ms, 700ms}) health_.observe_downtime(downtime);
+  EXPECT_EQ(select_leader(), "c");
+}
+
+TEST_F(StoreMemberHealthTest, LastingOutageMovesTheLeaderWithoutEvidenceAgainstIt) {
+  EXPECT_EQ(select_leader(), "b");
+  health_.observe_downtime(5s);
+  add_probes(2, "abc");
+  EXPECT_EQ(select_leader(), "c");
+}
+
 TEST_F(StoreMemberHealthTest, TimeoutBeforeTheFirstProbeMovesTheLeader) {
   EXPECT_EQ(select_leader(), "b");
+  report_silent_leader();
   health_.observe_downtime(700ms);
   EXPECT_EQ(select_leader(), "c");
 }
@@ -66,6 +113,7 @@ TEST_F(StoreMemberHealthTest, TimeoutBeforeTheFirstProbeMovesTheLeader) {
 TEST_F(StoreMemberHealthTest, LeaderReturnsOnlyAfterAPromptReadThatFollowsTheTimeout) {
   add_probes(4, "");
   EXPECT_EQ(select_leader(), "b");
+  report_silent_leader();
   health_.observe_downtime(700ms);
   EXPECT_EQ(select_leader(), "c");
   add_probes(1, "");
@@ -78,6 +126,7 @@ TEST_F(StoreMemberHealthTest, LeaderReturnsOnlyAfterAPromptReadThatFollowsTheTim
 TEST_F(StoreMemberHealthTest, TimeoutMovesTheLeaderPastAnAbsentMember) {
   add_probes(1, "", "c");
   EXPECT_EQ(select_leader(), "b");
+  report_silent_leader();
   health_.observe_downtime(700ms);
   EXPECT_EQ(select_leader(), "a");
 }
@@ -86,6 +135,7 @@ TEST_F(StoreMemberHealthTest, DuringOverloadOnlyLastingSlownessMovesTheLeader) {
   round_trip_ = 60ms;
   add_probes(4, "");
   EXPECT_EQ(select_leader(), "b");
+  report_silent_leader();
   health_.observe_downtime(700ms);
   EXPECT_EQ(select_leader(), "b");
   add_probes(3, "abc");

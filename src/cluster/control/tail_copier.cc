@@ -36,22 +36,12 @@ Task<Result<>> copy_stream_tail(RoleContext& context, const SiteStatus& own, con
 
 }  // namespace
 
-Task<Result<bool>> copy_missing_frames(RoleContext& context, const SiteStatus& own, std::string source_site,
-                                       const SiteStatus& source) {
-  bool has_copied = false;
-  for (StreamIndex stream = 0; stream < source.storage.streams.size(); ++stream) {
-    const RedoOffset end = source.storage.streams[stream].tail.offset;
-    has_copied |= own.storage.streams[stream].tail.offset < end;
-    const Result<> outcome = co_await copy_stream_tail(context, own, source_site, stream, end);
-    if (!outcome) co_return tl::unexpected(outcome.error());
-  }
-  co_return has_copied;
-}
-
-Task<Result<>> copy_standby_tails(RoleContext& context, const RoleInputs& inputs, const SiteStatus& source) {
+Task<Result<>> copy_site_tails(RoleContext& context, const RoleInputs& inputs, std::string source_site,
+                               const SiteStatus& source) {
   const SiteStatus& status = inputs.get_own_status();
-  spdlog::info("copying redo that only the synchronous standby holds: site={} last_scn={}",
-               inputs.record.configuration.synchronous_site, source.get_durable_vector().get_maximum());
+  spdlog::info("copying redo that only {} standby holds: site={} last_scn={}",
+               source_site == inputs.record.configuration.synchronous_site ? "the synchronous" : "a replaced",
+               source_site, source.get_durable_vector().get_maximum());
   TailCopy copy{get_consistent_vector(inputs.record, inputs.site, inputs.statuses),
                 source.get_durable_vector()};
   SiteControlState control = status.control;
@@ -61,8 +51,12 @@ Task<Result<>> copy_standby_tails(RoleContext& context, const RoleInputs& inputs
       inputs.site, status, SiteRole::kClosed, status.get_configuration(), control,
       context.settings.storage_timeout);
   if (!own) co_return get_outcome(own);
-  auto task = copy_missing_frames(context, *own, inputs.record.configuration.synchronous_site, source);
-  co_return get_outcome(co_await task);
+  for (StreamIndex stream = 0; stream < source.storage.streams.size(); ++stream) {
+    const RedoOffset end = source.storage.streams[stream].tail.offset;
+    const Result<> outcome = co_await copy_stream_tail(context, *own, source_site, stream, end);
+    if (!outcome) co_return outcome;
+  }
+  co_return Result<>();
 }
 
 }  // namespace redoguard

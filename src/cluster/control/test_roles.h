@@ -53,7 +53,7 @@ class RoleRulesTest : public testing::Test {
   }
 
   void promote_site(const std::string& site, const FailoverOptions& options = {}) {
-    ClusterRecord next = plan_failover(record_, site, statuses_, options, true).value();
+    ClusterRecord next = plan_failover(record_, sites_, site, statuses_, options, true).value();
     next.promotion->id = ++last_promotion_id_;
     store_record(next);
     next = begin_epoch(record_, sites_, statuses_);
@@ -63,11 +63,14 @@ class RoleRulesTest : public testing::Test {
     adopt_record(site);
   }
 
+  RecoveryPlan plan_site_recovery(const std::string& site) {
+    return plan_recovery(record_, sites_, statuses_, site);
+  }
   std::string get_ineligibility(const std::string& site) {
-    return get_refusal(check_eligibility(record_, site, statuses_));
+    return get_refusal(check_all_commits_held(record_, sites_, statuses_, site));
   }
   std::string get_verification_refusal() {
-    return get_refusal(check_primary_verification(record_, sites_, statuses_));
+    return get_refusal(plan_site_recovery(record_.configuration.primary_site).completeness);
   }
   FollowPlan get_follow_plan(const std::string& site) {
     return plan_following(record_, site, statuses_[site]).value();

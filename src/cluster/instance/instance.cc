@@ -16,6 +16,7 @@ AccessMode get_access_mode(const InstanceState& state) {
 Instance::Instance(Runtime& runtime, const InstanceIdentity& identity, const InstanceSettings& settings,
                    ProgramExecutor& executor, const ConfigurationStoreFactory& create_store)
     : snapshot_timeout_(settings.log.commit_timeout),
+      outage_timeout_(settings.log.outage_timeout),
       writer_(runtime, identity, settings.writer, settings.log, executor),
       log_(runtime, identity, settings.log, settings.shipping, writer_),
       receiver_(runtime, identity, settings.shipping),
@@ -26,6 +27,10 @@ Instance::Instance(Runtime& runtime, const InstanceIdentity& identity, const Ins
           [this](const InstanceState& state) { distribute_state(state); }) {}
 
 void Instance::distribute_state(const InstanceState& state) {
+  {
+    const std::lock_guard lock(access_mutex_);
+    access_.branch = state.branch;
+  }
   // The applier first: the others address it with the tokens of this state.
   applier_.update_state(state);
   snapshot_reader_.update_state(state);
@@ -36,8 +41,13 @@ void Instance::distribute_state(const InstanceState& state) {
   view_ = state.view;
   access_.mode = get_access_mode(state);
   access_deadline_ = state.membership_deadline + failure_timing::kMembershipGracePeriod;
-  if (access_.mode == AccessMode::kReadWrite)
+  renewal_deadline_ = {};
+  if (access_.mode == AccessMode::kReadWrite) {
     access_deadline_ = std::min(access_deadline_, state.write_lease_deadline);
+    // An isolated instance would keep its clients from the promoted site.
+    if (state.reaches_other_site && state.write_lease_deadline != TimePoint{})
+      renewal_deadline_ = std::min(state.membership_deadline, state.write_lease_deadline) + outage_timeout_;
+  }
   if (!state.view) return;
   access_.stream_count = state.view->record.configuration.stream_count;
   const bool is_primary = state.view->record.role == SiteRole::kPrimary;
@@ -56,7 +66,8 @@ Engine::Access Instance::get_access() const {
   // Until the writer has adopted a promotion, snapshots would lack the commits of the old primary.
   const bool is_promotion_pending = access_.mode == AccessMode::kReadWrite && log_.is_standby();
   return {now < access_deadline_ && !is_promotion_pending ? access_.mode : AccessMode::kUnavailable,
-          access_.generation + reset_count, access_.stream_count};
+          access_.generation + reset_count, access_.stream_count,
+          access_deadline_ <= now && now < renewal_deadline_, access_.branch};
 }
 
 void Instance::open_snapshot(std::function<void(Result<CommitPoint>)> callback) {
@@ -69,6 +80,12 @@ void Instance::open_snapshot(std::function<void(Result<CommitPoint>)> callback) 
 bool Instance::is_commit_point_behind() const {
   const std::optional<CommitPoint> point = snapshot_reader_.get_commit_point();
   return point && point->scn < log_.get_read_gate().peek_snapshot_floor();
+}
+
+void Instance::validate_pages(const CommitPoint& commit_point, std::span<const PageId> page_ids,
+                              std::function<void(bool)> callback) {
+  if (log_.get_read_gate().is_open_standby()) return callback(true);
+  log_.get_read_validator().validate_pages(commit_point, page_ids, std::move(callback));
 }
 
 void Instance::confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,

@@ -35,6 +35,8 @@ class Instance final : public Engine {
   [[nodiscard]] SnapshotSource& get_snapshot_source() override { return snapshot_reader_; }
   void open_snapshot(std::function<void(Result<CommitPoint>)> callback) override;
   [[nodiscard]] bool is_commit_point_behind() const override;
+  void validate_pages(const CommitPoint& commit_point, std::span<const PageId> page_ids,
+                      std::function<void(bool)> callback) override;
   void confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
                     std::function<void(Result<>)> callback) override;
   void submit_commit(CommitRequest request, CommitCallback callback) override;
@@ -45,6 +47,7 @@ class Instance final : public Engine {
   void distribute_state(const InstanceState& state);
 
   Duration snapshot_timeout_;
+  Duration outage_timeout_;
   Writer writer_;
   Log log_;
   Receiver receiver_;
@@ -55,6 +58,7 @@ class Instance final : public Engine {
   std::optional<SiteView> view_;
   Access access_;
   TimePoint access_deadline_;
+  TimePoint renewal_deadline_;  // The end of Access::expects_lease_renewal.
   bool was_primary_ = false;
 
   Agent agent_;  // Last, so that it watches the loops of all other components.

@@ -16,7 +16,7 @@ struct ClientTransaction : TransactionNode {
     kAwaitingProbe,
     kExecuting,   // From here on it may have a record.
     kInDoubt,     // Its executor has left.
-    kRecovering,  // The executor's stream is being searched for its receipt.
+    kRecovering,  // The executor's stream is being searched for its outcome record.
     kCount,
   };
 
@@ -35,6 +35,9 @@ struct ClientTransaction : TransactionNode {
   std::optional<StoredValues> values;
   Assignment executor;
   RedoOffset executor_offset;  // Its record cannot precede this frame boundary of the executor's stream.
+  // Set once another instance has reported an unknown outcome. It is the answer at `deadline`, unless that
+  // instance has left by then.
+  std::optional<Bytes> unknown_outcome_reason;
 
   [[nodiscard]] bool may_have_record() const { return state >= State::kExecuting; }
 };

@@ -23,7 +23,7 @@ Dispatcher::Dispatcher(LogContext& context, const RouteTable& routes, Contention
       last_number_(context.loop.generate_random()),
       forwarded_programs_(context.links),
       recovery_(context, transactions_,
-                {std::bind_front(&Dispatcher::process_receipt, this),
+                {std::bind_front(&Dispatcher::process_outcome_record, this),
                  std::bind_front(&Dispatcher::report_unknown_outcome, this),
                  std::bind_front(&Dispatcher::refuse_lost_program, this), std::move(on_progress)}) {}
 
@@ -37,7 +37,8 @@ void Dispatcher::add_request(CommitRequest request, CommitCallback callback, Tim
     return replies_.send_failure(callback, CommitOutcome::kUnavailable, reason->c_str());
   ClientTransaction& transaction = transactions_.add_transaction(
       request.values.empty() ? State::kAwaitingDispatch : State::kAwaitingFrame);
-  transaction.needs_coordinator = request.placement.has_reservations;
+  transaction.needs_coordinator = request.placement.needs_coordinator;
+  if (!request.placement.needs_coordinator) ++backlog_count_;
   transaction.number = ++last_number_;
   transaction.probe_number = context_.peers.start_probe();
   transaction.arrival_time = now;
@@ -85,7 +86,7 @@ void Dispatcher::dispatch_programs(const LogStream& own_stream) {
   while (ClientTransaction* transaction = find_covered(State::kAwaitingAcceptance, accepted_scn)) {
     const bool needs_protection =
         is_late && select_executor(routes_, get_routing_key(*transaction), own_instance, instances,
-                                   context_.peers.get_late_instances()) != own_instance;
+                                   context_.peers.get_lagging_instances()) != own_instance;
     transactions_.set_state(*transaction,
                             needs_protection ? State::kAwaitingProtection : State::kAwaitingDispatch);
   }
@@ -131,7 +132,6 @@ void Dispatcher::send_program(ClientTransaction& transaction, std::span<const In
   const TaskHeader header{.id = {context_.identity.instance, transaction.number},
                           .routing_key = get_routing_key(transaction),
                           .values = transaction.values,
-                          .reservation_lifetime = request.placement.reservation_lifetime,
                           .kind = get_task_kind(request.placement),
                           .is_background = request.placement.is_background,
                           .size = static_cast<uint32_t>(request.program.size())};
@@ -140,7 +140,7 @@ void Dispatcher::send_program(ClientTransaction& transaction, std::span<const In
   RoutingKey key = header.routing_key;
   key.is_contended = contention_.is_contended() && request.program.size() < kMinBatchSize;
   const InstanceId executor = select_executor(routes_, key, header.id.origin, available_instances,
-                                              context_.peers.get_late_instances());
+                                              context_.peers.get_lagging_instances());
   if (executor != header.id.origin && transaction.values && transaction.values->scn > accepted_scn) {
     transaction.needs_acceptance = true;
     return transactions_.set_state(transaction, State::kAwaitingAcceptance);
@@ -166,21 +166,27 @@ void Dispatcher::process_result(const ResultHeader& result, ByteSpan output, Tim
   ClientTransaction* transaction = find_transaction(result.id);
   if (transaction == nullptr) return;
   REDOGUARD_CHECK(transaction->state == State::kExecuting, "state={}", static_cast<int>(transaction->state));
-  if (result.disposition == Disposition::kFinished)
-    return finish_transaction(*transaction, result, output, now);
+  if (result.disposition == Disposition::kFinished) {
+    if (result.outcome != CommitOutcome::kUnknown || transaction->executor.instance == result.id.origin)
+      return finish_transaction(*transaction, result, output, now);
+    // An executor without storage gives up before its eviction, after which its stream shows the outcome.
+    transaction->unknown_outcome_reason = Bytes(output);
+    transaction->deadline = now + failure_timing::kEvictionTimeout;
+    return;
+  }
   transaction->needs_coordinator |= result.disposition == Disposition::kNeedsCoordinator;
   transactions_.set_state(*transaction, State::kAwaitingDispatch);
 }
 
-void Dispatcher::process_receipt(const Receipt& receipt) {
-  ClientTransaction* transaction = find_transaction(receipt.id);
+void Dispatcher::process_outcome_record(const CommitOutcomeRecord& outcome_record) {
+  ClientTransaction* transaction = find_transaction(outcome_record.id);
   if (transaction == nullptr || transaction->state != State::kRecovering) return;
   // Once all streams have reached the SCN, so have the record's dependencies and the clocks of all members.
   const ResultHeader result{
       .outcome = CommitOutcome::kCommitted,
-      .scn = receipt.scn,
-      .dependencies = ScnVector::make_uniform(receipt.scn, context_.get_configuration().stream_count)};
-  finish_transaction(*transaction, result, receipt.output, context_.loop.get_time());
+      .scn = outcome_record.scn,
+      .dependencies = ScnVector::make_uniform(outcome_record.scn, context_.get_configuration().stream_count)};
+  finish_transaction(*transaction, result, outcome_record.output, context_.loop.get_time());
 }
 
 void Dispatcher::finish_transaction(ClientTransaction& transaction, const ResultHeader& result,
@@ -214,6 +220,7 @@ void Dispatcher::refuse_lost_program(ClientTransaction& transaction) {
 }
 
 void Dispatcher::erase_transaction(ClientTransaction& transaction) {
+  if (!transaction.request.placement.needs_coordinator) --backlog_count_;
   transactions_by_number_.erase(transaction.number);
   transactions_.erase_transaction(transaction);
 }
@@ -242,6 +249,9 @@ void Dispatcher::expire_requests(const Expiry& expiry) {
       if (const char* reason = control_.find_refusal(get_task_kind(transaction.request.placement)))
         return fail_transaction(transaction, CommitOutcome::kUnavailable, reason);
       if (transaction.deadline <= expiry.time) fail_transaction(transaction, expiry.refusal, expiry.reason);
+    } else if (transaction.unknown_outcome_reason && transaction.state == State::kExecuting) {
+      if (is_cancelled || transaction.deadline <= expiry.time)
+        fail_transaction(transaction, CommitOutcome::kUnknown, *transaction.unknown_outcome_reason);
     } else if (is_cancelled) {
       const TransactionId id{context_.identity.instance, transaction.number};
       if (executor == id.origin) writer_.cancel_task(id);

@@ -29,6 +29,7 @@ class Dispatcher {
   // Call it after MemberLinks::change_membership.
   void find_departed_executors();
   void recover_outcomes() { recovery_.start_next_scan(); }
+  void advance_executor_offsets() { recovery_.advance_executor_offsets(); }
   // Ends the requests that are cancelled or expired and cannot have a record, and cancels running programs.
   void expire_requests(const Expiry& expiry);
   // Requires that the results of the own writer have been processed, and that none of its other records is
@@ -36,6 +37,8 @@ class Dispatcher {
   void end_all_requests(const Expiry& expiry);
 
   [[nodiscard]] bool is_empty() const { return transactions_.is_empty(); }
+  // The transactions without a result, except those that may be waiting for a row lock.
+  [[nodiscard]] size_t get_backlog_count() const { return backlog_count_; }
   [[nodiscard]] bool may_have_records() const {
     return transactions_.has_transactions(State::kExecuting) ||
            transactions_.has_transactions(State::kInDoubt) ||
@@ -52,7 +55,7 @@ class Dispatcher {
   // above `accepted_scn`.
   void send_program(ClientTransaction& transaction, std::span<const InstanceId> available_instances,
                     Scn accepted_scn);
-  void process_receipt(const Receipt& receipt);
+  void process_outcome_record(const CommitOutcomeRecord& outcome_record);
   void finish_transaction(ClientTransaction& transaction, const ResultHeader& result, ByteSpan output,
                           TimePoint now);
   void fail_transaction(ClientTransaction& transaction, CommitOutcome outcome, ByteSpan reason);
@@ -69,6 +72,7 @@ class Dispatcher {
   TransactionTable<ClientTransaction> transactions_;
   absl::flat_hash_map<uint64_t, ClientTransaction*> transactions_by_number_;
   uint64_t last_number_;
+  size_t backlog_count_ = 0;
   ForwardingQueue<ForwardedPrograms> forwarded_programs_;
   OutcomeRecovery recovery_;
 };

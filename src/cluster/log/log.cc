@@ -13,11 +13,17 @@ Log::Log(Runtime& runtime, InstanceIdentity identity, LogSettings settings,
       shipping_settings_(shipping_settings),
       writer_(writer),
       server_(loop_, Service::kLog),
+      site_connections_(create_site_connections(runtime, loop_, identity_)),
       signal_(loop_, [this] { process_signal(); }),
-      read_gate_(loop_, settings_, [this] { primary_->schedule_batch(); }) {
+      read_gate_(loop_, settings_, [this] { primary_->schedule_batch(); }),
+      read_validator_(runtime.create_loop("validator"), identity_.site) {
   handle_peer_messages<PeerState, ReportSamples, AnnounceRoutes, ForwardedPrograms, ForwardedResults,
                        CancelProgram>();
   handle_link_messages(server_, [this] { return primary_ ? &primary_->get_links() : nullptr; });
+  server_.handle_request<GetUnfinishedPrograms>([this](GetUnfinishedPrograms request, auto responder) {
+    server_.send_response(responder, primary_ ? primary_->find_unfinished_programs(std::move(request.ids))
+                                              : UnfinishedPrograms{});
+  });
   server_.handle_request<GetWriterStatus>([this](GetWriterStatus, auto responder) {
     if (primary_) return server_.send_response(responder, primary_->get_status());
     server_.send_response(responder, make_error(ErrorCode::kUnavailable, "{}", get_refusal().output));
@@ -48,10 +54,11 @@ void Log::abandon_requests() {
       fmt::format("the log thread of instance {} of site {} has stalled", identity_.instance, identity_.site);
   const CommitResult refusal{CommitOutcome::kUnavailable, {}, reason};
   const Result<> read_failure = make_error(ErrorCode::kUnavailable, "{}", reason);
+  read_validator_.set_suspended(true);
   read_gate_.get_callbacks().close_registry(read_failure, read_failure);
-  short_read_callbacks_.close_registry(refusal, refusal);
+  point_lookup_callbacks_.close_registry(refusal, refusal);
   submissions_.refuse_requests(refusal);
-  short_reads_.refuse_requests(refusal);
+  point_lookups_.refuse_requests(refusal);
   commit_callbacks_.close_registry({CommitOutcome::kUnknown, {}, reason}, refusal);
   // An abandoned program must not run after the next one of its session, so the role ends first.
   loop_.post_task([this] {
@@ -62,8 +69,9 @@ void Log::abandon_requests() {
 }
 
 void Log::accept_requests() {
+  read_validator_.set_suspended(false);
   read_gate_.get_callbacks().open_registry();
-  short_read_callbacks_.open_registry();
+  point_lookup_callbacks_.open_registry();
   commit_callbacks_.open_registry();
   has_abandoned_requests_ = false;
 }
@@ -80,8 +88,9 @@ void Log::apply_state(const InstanceState& state) {
   const bool is_standby =
       view && view->record.role == SiteRole::kStandby && view->verification.protection_term != 0;
   if (is_standby) is_standby_ = true;
-  if (is_standby && view->record.configuration.synchronous_site == identity_.site)
-    spare_connections_.open_connections(identity_);
+  if (is_standby && view->record.configuration.synchronous_site == identity_.site) {
+    for (auto& [site, connections] : site_connections_) connections.open_spare_connections(loop_.get_time());
+  }
   if (view) read_gate_.update_configuration(view->record.configuration);
   if (primary_) {
     primary_->update_state(state_);
@@ -97,13 +106,15 @@ void Log::apply_state(const InstanceState& state) {
 }
 
 void Log::start_primary_role() {
+  // The SCNs of another history may be higher.
+  read_validator_.get_changed_pages().clear_changes();
   const auto channel = std::make_shared<WriterChannel>(get_own_stream(identity_.instance),
                                                        state_.view->record.configuration.get_start_scn(),
                                                        signal_, writer_.get_signal());
   primary_ = std::make_unique<PrimaryLog>(
       PrimaryLog::Dependencies{loop_, planner_loop_, identity_, settings_, shipping_settings_,
-                               spare_connections_, submissions_, short_reads_, signal_, read_gate_,
-                               statistics_, channel},
+                               site_connections_, submissions_, point_lookups_, signal_, read_gate_,
+                               read_validator_, statistics_, channel},
       state_);
   read_gate_.set_clock({channel, &channel->get_clock()});
   writer_.attach_channel(channel);
@@ -129,11 +140,11 @@ CommitResult Log::get_refusal() const {
 }
 
 void Log::submit_commit(CommitRequest request, CommitCallback callback) {
-  callback = (request.placement.is_short_read ? short_read_callbacks_ : commit_callbacks_)
+  callback = (request.placement.is_point_lookup ? point_lookup_callbacks_ : commit_callbacks_)
                  .register_callback(std::move(callback));
   if (!callback) return;
-  if (request.placement.is_short_read || request.placement.has_reservations) {
-    short_reads_.add_request(std::move(request), std::move(callback));
+  if (request.placement.is_point_lookup || request.placement.needs_coordinator) {
+    point_lookups_.add_request(std::move(request), std::move(callback));
     return signal_.notify_loop_urgently();
   }
   submissions_.add_request(std::move(request), std::move(callback));
@@ -143,7 +154,7 @@ void Log::submit_commit(CommitRequest request, CommitCallback callback) {
 void Log::process_signal() {
   if (primary_) return primary_->schedule_batch();
   signal_.enable_notifications();
-  for (SubmissionQueue* queue : {&submissions_, &short_reads_}) {
+  for (SubmissionQueue* queue : {&submissions_, &point_lookups_}) {
     queue->take_requests(
         [this](const CommitRequest&, const CommitCallback& callback) { callback(get_refusal()); });
   }

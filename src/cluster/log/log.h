@@ -1,10 +1,11 @@
 #pragma once
 
 #include "cluster/log/read_gate.h"
+#include "cluster/log/read_validator.h"
 #include "cluster/log/submission_queue.h"
 #include "cluster/log/wakeup_signal.h"
+#include "cluster/shipping/chunk_sender.h"
 #include "cluster/shipping/settings.h"
-#include "cluster/shipping/spare_connections.h"
 #include "common/protocol/status_messages.h"
 
 namespace redoguard {
@@ -33,6 +34,7 @@ class Log {
   void submit_commit(CommitRequest request, CommitCallback callback);
   [[nodiscard]] ReadGate& get_read_gate() { return read_gate_; }
   [[nodiscard]] const ReadGate& get_read_gate() const { return read_gate_; }
+  [[nodiscard]] ReadValidator& get_read_validator() { return read_validator_; }
   // The read gate still follows the rules of a standby, whatever newer state is on its way.
   [[nodiscard]] bool is_standby() const { return is_standby_; }
   [[nodiscard]] TimePoint get_time() const { return loop_.get_time(); }
@@ -56,16 +58,17 @@ class Log {
   ShippingSettings shipping_settings_;
   WriterEndpoint& writer_;
   RpcServer server_;
-  SpareConnections spare_connections_{loop_};
+  SiteConnectionsMap site_connections_;
   WakeupSignal signal_;
   CallbackRegistry<CommitResult> commit_callbacks_;
-  CallbackRegistry<CommitResult> short_read_callbacks_;
+  CallbackRegistry<CommitResult> point_lookup_callbacks_;
   std::atomic<bool> has_abandoned_requests_ = false;  // From abandon_requests until accept_requests.
   bool is_role_abandoned_ = false;                    // `primary_` may hold such requests.
   SubmissionQueue submissions_;
-  SubmissionQueue short_reads_;
+  SubmissionQueue point_lookups_;
   InstanceState state_;
   ReadGate read_gate_;
+  ReadValidator read_validator_;
   std::atomic<bool> is_standby_ = false;
   WriterStatus statistics_;
   std::unique_ptr<PrimaryLog> primary_;

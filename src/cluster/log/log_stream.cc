@@ -11,7 +11,8 @@ LogStream::LogStream(LogContext& context, StreamIndex stream, FencingToken token
       stream_(stream),
       appender_(context.loop, context.identity.site, stream, token,
                 {[this, on_open = std::move(callbacks.on_open)] {
-                   context_.clock.advance_to(appender_.get_durable_tail().scn);
+                   inherited_scn_ = appender_.get_durable_tail().scn;
+                   context_.clock.advance_to(inherited_scn_);
                    recent_frames_.emplace(appender_.get_durable_tail().offset);
                    on_open();
                  },

@@ -2,6 +2,7 @@
 
 #include "cluster/log/log_context.h"
 #include "cluster/shipping/recent_frames.h"
+#include "common/protocol/applier_messages.h"
 
 namespace redoguard {
 
@@ -39,6 +40,10 @@ class LogStream {
   }
   // What remains of `limit` after the unprotected values, and after the unprotected records.
   [[nodiscard]] RedoCredit get_credit(uint64_t limit) const;
+  // Whether `parts` of this stream can never get a final record.
+  [[nodiscard]] bool are_parts_abandoned(const OpenParts& parts) const {
+    return parts.first_scn <= inherited_scn_ && inherited_scn_ <= parts.merged_scn;
+  }
 
   [[nodiscard]] const StreamAppender& get_appender() const { return appender_; }
   // Requires an open appender.
@@ -59,6 +64,9 @@ class LogStream {
   CreditAccount primary_account_{stream_};
   CreditAccount standby_account_{stream_};
   StreamAppender appender_;
+  // The records of all earlier writers are at or below it, and those of this one above. 0 until the stream is
+  // open.
+  Scn inherited_scn_;
   std::optional<RecentFrames> recent_frames_;
   std::deque<SealedFrame> sealed_frames_;  // Those that raised the SCN; at least the unprotected ones.
   uint64_t values_size_ = 0;               // Of all frames with request values, except their records.

@@ -1,6 +1,7 @@
 #include "cluster/log/member_links.h"
 
 #include "common/protocol/failure_timing.h"
+#include "common/runtime/client_connection.h"
 
 namespace redoguard {
 
@@ -39,6 +40,7 @@ bool MemberLinks::accept_header(const PeerHeader& header) {
   link->probe_client.reset();
   link->silence_at_probe_response.reset();
   if (header.membership_id != membership_id_) return false;
+  link->has_received_message = true;
   clock_.advance_to(header.clock);
   return true;
 }
@@ -48,8 +50,11 @@ void MemberLinks::maintain_links(TimePoint now) {
   if (is_keepalive_due) next_keepalive_time_ = now + kWriterGossipInterval;
   for (const InstanceId peer : peers_) {
     Link& link = *find_link(peer);
-    link.input_detector.count_silence(now);
-    if (link.input_detector.has_failed() && !link.probe_client) send_probe(peer, link);
+    link.input_detector.advance_timeout(now);
+    // A probe would delay a connection that is still in its handshake, or overtake it and report it as
+    // broken.
+    const Duration probe_delay = link.has_received_message ? kWriterSilenceLimit : kConnectionSetupTimeout;
+    if (link.input_detector.get_silence() >= probe_delay && !link.probe_client) send_probe(peer, link);
     if (!is_keepalive_due) continue;
     if (link.needs_keepalive) send_message(peer, PeerKeepalive{});
     link.needs_keepalive = true;

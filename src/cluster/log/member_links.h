@@ -85,6 +85,7 @@ class MemberLinks {
     std::optional<Duration> silence_at_probe_response;
     std::optional<TimePoint> close_time;
     bool needs_keepalive = true;
+    bool has_received_message = false;  // Of a current membership, so not from an earlier incarnation.
   };
 
   [[nodiscard]] Link* find_link(InstanceId instance) const;

@@ -15,7 +15,7 @@ struct PeerState {
   bool is_draining = false;
   uint64_t probe_number = 0;            // The sender waits for a state that answers it.
   uint64_t answered_probe_number = 0;   // The last probe_number that the sender has from the addressee.
-  std::optional<WallTime> leased_time;  // Of the sender's last round, if it held the write lease then.
+  std::optional<WallTime> leased_time;  // Of the sender's last group commit, if it held the write lease then.
   std::array<RedoOffset, kMaxStreamCount> durable_offsets{};  // Of the streams that the sender writes.
   Duration standby_delay{};  // The sender's shortest recent round trip to the synchronous standby.
 };
@@ -49,6 +49,18 @@ using ForwardedResults = ForwardedBatch<ResultHeader, 307>;
 struct CancelProgram {
   static constexpr uint16_t kType = 308;
   TransactionId id;
+};
+
+struct UnfinishedPrograms {
+  std::vector<TransactionId> ids;
+  RedoOffset offset;  // A durable frame boundary of the executor's stream, before which none has a record.
+};
+
+// From an origin: which of `ids` has the addressee received and not finished?
+struct GetUnfinishedPrograms {
+  static constexpr uint16_t kType = 309;
+  using Response = UnfinishedPrograms;
+  std::vector<TransactionId> ids;
 };
 
 }  // namespace redoguard

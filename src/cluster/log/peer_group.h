@@ -42,7 +42,7 @@ class PeerGroup {
   // because the applier starts on the last.
   [[nodiscard]] InstanceList list_available_instances() const;
   // The available instances whose link to the synchronous standby is much slower than that of another one.
-  [[nodiscard]] const InstanceList& get_late_instances() const { return late_instances_; }
+  [[nodiscard]] const InstanceList& get_lagging_instances() const { return late_instances_; }
   // A frame boundary after all frames of earlier writers of `stream`, and before all that are not sealed yet.
   // Requires are_all_ready.
   [[nodiscard]] RedoOffset get_durable_offset(StreamIndex stream) const;

@@ -31,7 +31,7 @@ PrimaryLog::PrimaryLog(Dependencies dependencies, const InstanceState& state)
       context_{dependencies_.loop,       dependencies_.identity,
                dependencies_.settings,   dependencies_.channel->get_clock(),
                dependencies_.statistics, state},
-      streams_(context_, dependencies_.spare_connections, dependencies_.shipping_settings,
+      streams_(context_, dependencies_.site_connections, dependencies_.shipping_settings,
                [this] { schedule_batch(); }),
       routes_(context_, dependencies_.planner_loop),
       replies_(context_.statistics),
@@ -43,7 +43,7 @@ PrimaryLog::PrimaryLog(Dependencies dependencies, const InstanceState& state)
                   replies_, [this] { schedule_batch(); }),
       last_tick_time_(context_.start_time),
       batch_timer_(context_.loop.create_timer([this] { process_batch(); })),
-      round_timer_(context_.loop.create_timer([this] { schedule_batch(); })),
+      group_commit_timer_(context_.loop.create_timer([this] { schedule_batch(); })),
       tick_timer_(context_.loop.create_timer([this] { process_tick(); })) {
   update_state(state);
   tick_timer_->start_after(context_.settings.tick_interval);
@@ -70,6 +70,7 @@ void PrimaryLog::change_membership() {
   spdlog::info("writer reconfiguring: epoch={} member_count={} applier={}", view.record.configuration.epoch,
                view.members.size(), view.applier.instance);
   context_.is_open = false;
+  dependencies_.read_validator.set_membership(std::nullopt);
   context_.links.change_membership(view);
   context_.peers.reset_states();
   streams_.change_membership();
@@ -92,6 +93,12 @@ void PrimaryLog::open_if_ready() {
     context_.predecessor_lease_deadline = context_.state.evicted_lease_deadline;
   writer_control_.membership_scn = context_.clock.get_scn();
   context_.peers.announce_scn(writer_control_.membership_scn);
+  if (const std::span<const InstanceId> peers = context_.links.get_peers(); !context_.is_leaving) {
+    dependencies_.read_validator.set_membership({{context_.get_configuration().epoch,
+                                                  context_.state.view->membership_id,
+                                                  writer_control_.membership_scn,
+                                                  {peers.begin(), peers.end()}}});
+  }
   schedule_batch();
 }
 
@@ -129,15 +136,17 @@ void PrimaryLog::process_batch() {
                                                  context_.protection.get_apply_credit());
   Admission admission = decide_admission(context_, streams_, batch_time_);
   update_control(admission);
-  // Two rounds may follow each other at once, so the values and the record of a single commit never wait.
-  while (batch_time_ >= next_round_time_) {
+  // Two group commits may follow each other at once, so the values and the record of a single commit never
+  // wait.
+  while (batch_time_ >= next_group_commit_time_) {
     const Scn previous_record_scn = last_record_scn_;
-    if (!run_round(admission)) break;
-    next_round_time_ =
-        std::max(next_round_time_ + get_round_interval(last_record_scn_ != previous_record_scn), batch_time_);
+    if (!run_group_commit(admission)) break;
+    next_group_commit_time_ =
+        std::max(next_group_commit_time_ + get_group_commit_interval(last_record_scn_ != previous_record_scn),
+                 batch_time_);
     admission = decide_admission(context_, streams_, batch_time_);
   }
-  process_short_reads();
+  process_point_lookups();
   if (!context_.is_open) open_if_ready();
   if (context_.is_open) dispatcher_.recover_outcomes();
 
@@ -149,24 +158,33 @@ void PrimaryLog::process_batch() {
   context_.peers.send_pending_states();
   release_replies();
 
-  const bool is_rate_limited = batch_time_ < next_round_time_;
+  if (!admission.is_granted() || !dispatcher_.is_empty() || !writer_.is_idle() || !replies_.is_empty() ||
+      streams_.get_own_stream().get_appender().get_pending_count() > 0) {
+    activity_time_ = batch_time_;
+    if (std::exchange(is_ticking_slowly_, false)) tick_timer_->start_after(0s);
+  }
+
+  const bool is_rate_limited = batch_time_ < next_group_commit_time_;
   if (is_rate_limited) dependencies_.signal.disable_notifications();
-  const TimePoint deadline = is_rate_limited ? next_round_time_ : next_heartbeat_time_;
-  if (deadline == TimePoint::max() || (round_timer_->is_scheduled() && round_timer_deadline_ <= deadline))
+  const TimePoint deadline = is_rate_limited ? next_group_commit_time_ : next_heartbeat_time_;
+  if (deadline == TimePoint::max() ||
+      (group_commit_timer_->is_scheduled() && group_commit_timer_deadline_ <= deadline))
     return;
-  round_timer_deadline_ = deadline;
-  round_timer_->start_after(std::max<Duration>(deadline - context_.loop.get_time(), 0s));
+  group_commit_timer_deadline_ = deadline;
+  group_commit_timer_->start_after(std::max<Duration>(deadline - context_.loop.get_time(), 0s));
 }
 
-Duration PrimaryLog::get_round_interval(bool has_records) const {
+Duration PrimaryLog::get_group_commit_interval(bool has_records) const {
   const LogSettings& settings = context_.settings;
-  // An executor's rounds delay the commits of all origins, so each of its frames saves more latency.
+  const Duration interval =
+      settings.get_group_commit_interval(dispatcher_.get_backlog_count() + writer_.get_held_result_count());
+  // An executor's group commits delay the commits of all origins, so each of its frames saves more latency.
   return std::clamp(
       streams_.get_own_stream().get_appender().get_oldest_pending_age() / kFramesPerAppendLatency,
-      settings.round_interval / (has_records ? 2 : 1), settings.gossip_interval);
+      interval / (has_records ? 2 : 1), settings.gossip_interval);
 }
 
-bool PrimaryLog::run_round(const Admission& admission) {
+bool PrimaryLog::run_group_commit(const Admission& admission) {
   dependencies_.signal.enable_notifications();
   const size_t request_count = take_requests(dependencies_.submissions);
   std::vector<ByteSpan> value_blocks;
@@ -197,7 +215,8 @@ bool PrimaryLog::run_round(const Admission& admission) {
       const Scn last_scn = batch.last_scn;
       append_batch(std::move(batch), last_scn, {});
     }
-    // With the SCN of an earlier frame, the values would count as protected too early. They wait for a round.
+    // With the SCN of an earlier frame, the values would count as protected too early. They wait for a group
+    // commit.
     if (needs_new_scn &&
         output.sealable_scn == streams_.get_own_stream().get_appender().get_appended_tail().scn)
       value_blocks.clear();
@@ -213,8 +232,8 @@ size_t PrimaryLog::take_requests(SubmissionQueue& queue) {
   });
 }
 
-void PrimaryLog::process_short_reads() {
-  take_requests(dependencies_.short_reads);
+void PrimaryLog::process_point_lookups() {
+  take_requests(dependencies_.point_lookups);
   ReadBatch batch = dependencies_.channel->take_reads();
   if (batch.results.empty()) return;
   writer_.add_results(batch.results, SharedBytes(std::move(batch.outputs)),
@@ -239,14 +258,16 @@ void PrimaryLog::append_batch(RecordBatch batch, Scn last_scn, std::vector<ByteS
     REDOGUARD_CHECK(stream.get_appender().get_appended_tail().scn < first_scn && batch.last_scn <= last_scn,
                     "first_scn={} last_scn={}", first_scn, last_scn);
     last_record_scn_ = batch.last_scn;
+    dependencies_.read_validator.get_changed_pages().record_changes(
+        ByteSpan(batch.frame).substr(sizeof(FrameHeader)));
     // No result announces the SCN of a part, and the next parts wait until all streams have passed it.
     if (batch.results.empty()) context_.peers.announce_scn(batch.last_scn);
     records_size_ += batch.frame.size() - sizeof(FrameHeader);
     context_.statistics.redo_size += batch.frame.size() - sizeof(FrameHeader);
-    const size_t receipt_count =
-        encode_receipts(batch.results, outputs, context_.identity.instance, receipts_);
-    if (receipt_count > 0) streams_.record_forwarded_commits();
-    if (receipt_count + request_count > 0) value_blocks.emplace_back(receipts_);
+    const size_t outcome_record_count =
+        encode_outcome_records(batch.results, outputs, context_.identity.instance, outcome_records_);
+    if (outcome_record_count > 0) streams_.record_forwarded_commits();
+    if (outcome_record_count + request_count > 0) value_blocks.emplace_back(outcome_records_);
   }
   if (has_records || request_count > 0) {
     const RedoOffset values_offset =
@@ -268,6 +289,7 @@ void PrimaryLog::update_control(const Admission& admission) {
   control.returns_own_programs = !context_.get_configuration().switchover_target.empty();
   control.returns_forwarded_programs = control.returns_own_programs || context_.state.is_draining;
   control.routes_version = routes_.get_version();
+  control.abandoned_part_scns = streams_.get_abandoned_part_scns();
   control.accepted_scn =
       std::min(last_record_scn_, streams_.get_own_stream().get_appender().get_accepted_scn());
 }
@@ -294,8 +316,9 @@ void PrimaryLog::release_replies() {
 
 void PrimaryLog::process_tick() {
   const LogSettings& settings = context_.settings;
-  tick_timer_->start_after(settings.tick_interval);
   const TimePoint now = context_.loop.get_time();
+  is_ticking_slowly_ = now - activity_time_ > settings.gossip_interval;
+  tick_timer_->start_after(is_ticking_slowly_ ? settings.idle_tick_interval : settings.tick_interval);
   const Duration stall = now - last_tick_time_ - settings.tick_interval;
   last_tick_time_ = now;
   context_.protection.count_standby_silence(now);
@@ -303,6 +326,7 @@ void PrimaryLog::process_tick() {
   if (is_gossip_due) {
     next_gossip_time_ = now + settings.gossip_interval;
     context_.peers.broadcast_state();
+    dispatcher_.advance_executor_offsets();
   }
   context_.links.maintain_links(now);
   // Read the messages that queued up before enforcing any deadline.
@@ -358,6 +382,7 @@ void PrimaryLog::leave_site(std::string_view reason) {
   if (!context_.is_leaving) {
     spdlog::warn("leaving the site because {}", reason);
     context_.is_leaving = true;
+    dependencies_.read_validator.set_membership(std::nullopt);
     leave_client_.emplace(context_.loop, Address{context_.identity.site, {}, Service::kStorage});
     release_replies();
   }
@@ -370,6 +395,7 @@ void PrimaryLog::leave_site(std::string_view reason) {
 
 void PrimaryLog::end_requests(CommitOutcome refusal, const std::string& reason) {
   context_.is_leaving = true;
+  dependencies_.read_validator.set_membership(std::nullopt);
   dependencies_.read_gate.update_limits({}, {});
   const Expiry expiry{TimePoint::max(), refusal, reason};
   writer_.expire_results(expiry);
@@ -399,7 +425,7 @@ WriterStatus PrimaryLog::get_status() const {
   status.is_idle = !has_requests && writer_.is_idle() && replies_.is_empty();
   status.last_commit_scn = context_.clock.get_scn();
   status.oldest_append_age = streams_.get_own_stream().get_appender().get_oldest_pending_age();
-  status.pending_append_size = streams_.get_own_stream().get_appender().get_pending_size();
+  status.pending_append_size = streams_.get_own_stream().get_appender().get_sent_size();
   for (const auto& shipper : streams_.get_shippers()) {
     status.links.push_back(shipper->get_status());
   }

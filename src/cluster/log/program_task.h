@@ -26,13 +26,13 @@ struct StoredValues {
 
 enum class TaskKind : uint8_t {
   kWrite,
-  kFreeSpace,  // Admitted on a full disk.
-  kShortRead,  // So is this one. It never waits for admission, because its session can use a snapshot
-               // instead.
+  kFreeSpace,    // Admitted on a full disk.
+  kPointLookup,  // So is this one. It never waits for admission, because its session can use a snapshot
+                 // instead.
 };
 
 [[nodiscard]] inline TaskKind get_task_kind(const ProgramPlacement& placement) {
-  if (placement.is_short_read) return TaskKind::kShortRead;
+  if (placement.is_point_lookup) return TaskKind::kPointLookup;
   return placement.frees_space ? TaskKind::kFreeSpace : TaskKind::kWrite;
 }
 
@@ -40,7 +40,6 @@ struct TaskHeader {
   TransactionId id;
   RoutingKey routing_key;
   std::optional<StoredValues> values;
-  Duration reservation_lifetime{};  // See ProgramPlacement.
   TaskKind kind = TaskKind::kWrite;
   bool is_background = false;  // See ProgramPlacement.
   uint32_t size = 0;           // Of the program.
@@ -54,7 +53,7 @@ struct ProgramTask {
 enum class Disposition : uint8_t {
   kFinished,
   kReturned,          // Not run. The origin selects an executor again.
-  kNeedsCoordinator,  // Not run, because it needs reserved pages.
+  kNeedsCoordinator,  // Rolled back, because it needs a locked row.
 };
 
 struct ResultHeader {

@@ -54,7 +54,7 @@ class ProtectionTracker {
     advance_protected_vector();
   }
 
-  void count_standby_silence(TimePoint now) { standby_detector_.count_silence(now); }
+  void count_standby_silence(TimePoint now) { standby_detector_.advance_timeout(now); }
 
   [[nodiscard]] bool is_synchronous(const std::string& site) const {
     return requires_standby_ && site == synchronous_site_;

@@ -14,12 +14,14 @@ ReadGate::ReadGate(EventLoop& loop, const LogSettings& settings, std::function<v
         release_floor_requests();
       })) {}
 
-void ReadGate::get_snapshot_floor(std::function<void(Result<Scn>)> callback) {
-  std::unique_lock lock(mutex_);
+bool ReadGate::is_open_standby() const {
   // The window closes before a new incarnation replaces the clock, so the two are read under one lock.
-  const bool is_open_standby = !clock_ && window_.contains(loop_.get_time());
-  lock.unlock();
-  if (is_open_standby) return callback(Scn{});
+  const std::lock_guard lock(mutex_);
+  return !clock_ && window_.contains(loop_.get_time());
+}
+
+void ReadGate::get_snapshot_floor(std::function<void(Result<Scn>)> callback) {
+  if (is_open_standby()) return callback(Scn{});
   auto registered_callback =
       callbacks_.register_callback([this, callback = std::move(callback)](const Result<>& result) {
         callback(result.map([this] { return get_clock_scn(); }));

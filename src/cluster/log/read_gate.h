@@ -31,6 +31,8 @@ class ReadGate {
   // probe of all members, so the result is at or above every commit that any client has seen, and every
   // commit whose origin died before the call. Thread-safe.
   void get_snapshot_floor(std::function<void(Result<Scn>)> callback);
+  // Whether any published commit point may be read. Thread-safe.
+  [[nodiscard]] bool is_open_standby() const;
   // A lower bound of what get_snapshot_floor would return. Thread-safe.
   [[nodiscard]] Scn peek_snapshot_floor() const;
   // Thread-safe.

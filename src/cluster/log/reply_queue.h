@@ -29,6 +29,7 @@ class ReplyQueue {
   }
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
+  [[nodiscard]] size_t get_size() const { return entries_.size(); }
 
  private:
   struct Entry {

@@ -51,7 +51,7 @@ void RouteExchange::start_planning(const PeerGroup::InstanceList& instances) {
   for (size_t index = 1; index < samples_.size(); ++index)
     std::swap(samples_[index], samples_[context_.loop.generate_random() % index]);
   planner_loop_.post_task([&loop = context_.loop, weak_self = std::weak_ptr(self_), planner = planner_,
-                           instances, late_instances = context_.peers.get_late_instances(),
+                           instances, late_instances = context_.peers.get_lagging_instances(),
                            current_routes = current_.routes, samples = std::move(samples_)]() mutable {
     planner->add_samples(std::move(samples), loop.get_time());
     loop.post_task([weak_self, routes = planner->plan_routes(current_routes, instances, late_instances)] {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "common/base/bytes.h"
 #include "common/protocol/failure_timing.h"
 #include "common/redo/value_reference.h"
@@ -8,10 +10,17 @@ namespace redoguard {
 
 struct LogSettings {
   Duration tick_interval = 5ms;
+  // Of a log without work. It divides gossip_interval and the interval of the probes, which thus stay the
+  // same.
+  Duration idle_tick_interval = 25ms;
   Duration gossip_interval = failure_timing::kWriterGossipInterval;
   // Under load, the log takes new requests and seals a frame once in this time. Each frame costs every site
   // messages, wake-ups and padding, whatever its size.
-  Duration round_interval = 700us;
+  Duration group_commit_interval = 700us;
+  // With a backlog the interval is this time for each of its transactions, up to the maximum. The messages
+  // that this saves shorten the queues by more than the interval grows.
+  Duration group_commit_time_per_transaction = 12us;
+  Duration max_backlog_group_commit_interval = 2ms;
   // The longest time between two frames of a stream. It bounds how early the time of a loss report can be.
   Duration heartbeat_interval = 600ms;
   // How long a stream without records stays behind the clock: while the site has readers, which wait for its
@@ -41,6 +50,11 @@ struct LogSettings {
 
   size_t min_placement_access_count = 128;  // See RoutePlanner.
 
+  [[nodiscard]] Duration get_group_commit_interval(size_t backlog_count) const {
+    return std::max(group_commit_interval, std::min<Duration>(group_commit_time_per_transaction *
+                                                                  static_cast<int64_t>(backlog_count),
+                                                              max_backlog_group_commit_interval));
+  }
   // The timeout of a wait that includes the transfer of `size` bytes: 1 s more for each 16 MiB.
   [[nodiscard]] Duration get_commit_timeout(uint64_t size) const {
     return commit_timeout + std::chrono::milliseconds(size / (16 * kKibibyte));

@@ -4,13 +4,13 @@
 
 namespace redoguard {
 
-StreamSet::StreamSet(LogContext& context, SpareConnections& spares, const ShippingSettings& shipping_settings,
-                     std::function<void()> on_progress)
+StreamSet::StreamSet(LogContext& context, SiteConnectionsMap& connections,
+                     const ShippingSettings& shipping_settings, std::function<void()> on_progress)
     : context_(context), shipping_settings_(shipping_settings), on_progress_(std::move(on_progress)) {
   for (const SiteTopology& site : context.identity.sites) {
     if (site.name == context.identity.site) continue;
-    shippers_.push_back(std::make_unique<Shipper>(context.loop, spares, context.identity, site,
-                                                  shipping_settings, static_cast<ShipperHost&>(*this)));
+    shippers_.push_back(std::make_unique<Shipper>(context.loop, connections.at(site.name), context.identity,
+                                                  site, shipping_settings, static_cast<ShipperHost&>(*this)));
   }
 }
 
@@ -19,6 +19,7 @@ void StreamSet::change_membership() {
   if (!feed_ || feed_->get_applier_token() != view.applier.token) {
     feed_.emplace(context_.loop, context_.identity.site, view.applier, view.record.configuration.epoch,
                   on_progress_);
+    feed_->handle_open_parts(std::bind_front(&StreamSet::process_open_parts, this));
     offer_frames(context_.own_stream, {});
   }
   for (StreamIndex stream = 0; stream < view.stream_writers.size(); ++stream) {
@@ -61,7 +62,7 @@ void StreamSet::process_durable_vector(const DurableVector& durable) {
   protection.process_primary_vector(durable.scns);
   // A promoted standby reveals the last commits before an idle period only if it has learned of their flush.
   for (const auto& shipper : shippers_) {
-    if (completes_appends && protection.is_synchronous(shipper->get_site())) shipper->send_report();
+    if (completes_appends && protection.is_synchronous(shipper->get_site())) shipper->request_report();
   }
   if (protection.get_protected_vector() != previous) on_progress_();
 }
@@ -76,6 +77,12 @@ void StreamSet::process_durable_frames(StreamIndex stream, const FrameBatch& bat
   offer_frames(stream, batch.frames);
   streams_.at(stream)->get_recent_frames().trim_batches(needed_offset, shipping_settings_.recent_frames_size);
   on_progress_();
+}
+
+void StreamSet::process_open_parts(const OpenParts& parts) {
+  const auto stream = streams_.find(parts.stream);
+  if (stream != streams_.end() && stream->second->are_parts_abandoned(parts))
+    abandoned_part_scns_[parts.stream] = std::max(abandoned_part_scns_[parts.stream], parts.first_scn);
 }
 
 void StreamSet::offer_frames(StreamIndex stream, const SharedBytes& frames) {
@@ -102,7 +109,11 @@ TimePoint StreamSet::append_heartbeats(Scn sealable_scn, TimePoint now) {
 }
 
 void StreamSet::maintain_links() {
-  for (const auto& shipper : shippers_) shipper->maintain_link();
+  const ClusterConfiguration& configuration = context_.get_configuration();
+  // A degraded primary needs the standby to return to protection.
+  const bool needs_standby = configuration.protection_mode != ProtectionMode::kMaximumPerformance;
+  for (const auto& shipper : shippers_)
+    shipper->maintain_link(needs_standby && shipper->get_site() == configuration.synchronous_site);
   // The applier writes no page before it learns that the page is protected. It reports only to those whose
   // offer it has accepted, and the first one may have arrived before it had its role.
   if (context_.protection.get_protected_scn() > offered_protected_scn_ ||

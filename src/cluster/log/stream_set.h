@@ -14,7 +14,7 @@ class StreamSet final : private ShipperHost {
  public:
   // `on_progress` runs when a stream opens, when frames become accepted, durable or protected, and when the
   // applier reports.
-  StreamSet(LogContext& context, SpareConnections& spares, const ShippingSettings& shipping_settings,
+  StreamSet(LogContext& context, SiteConnectionsMap& connections, const ShippingSettings& shipping_settings,
             std::function<void()> on_progress);
 
   // Adopts the stream writers and the applier of the current view.
@@ -33,14 +33,16 @@ class StreamSet final : private ShipperHost {
   void record_forwarded_commits();
   [[nodiscard]] LogStream& get_own_stream() const { return *streams_.at(context_.own_stream); }
   [[nodiscard]] const ApplyProgress& get_apply_progress() const { return feed_->get_progress(); }
+  // See WriterControl::abandoned_part_scns.
+  [[nodiscard]] const ScnVector& get_abandoned_part_scns() const { return abandoned_part_scns_; }
   [[nodiscard]] std::span<const std::unique_ptr<Shipper>> get_shippers() const { return shippers_; }
-  // nullptr if commits wait for no standby.
-  [[nodiscard]] const Shipper* find_synchronous_shipper() const;
+  [[nodiscard]] const Shipper* find_synchronous_shipper() const override;
 
  private:
   void add_stream(StreamIndex stream, FencingToken token);
   void process_durable_vector(const DurableVector& durable);
   void process_durable_frames(StreamIndex stream, const FrameBatch& batch);
+  void process_open_parts(const OpenParts& parts);
   void offer_frames(StreamIndex stream, const SharedBytes& frames);
 
   [[nodiscard]] ShipperState get_shipper_state(const std::string& site) const override;
@@ -53,6 +55,7 @@ class StreamSet final : private ShipperHost {
   std::vector<std::unique_ptr<Shipper>> shippers_;
   std::optional<ApplierFeed> feed_;
   Scn offered_protected_scn_;
+  ScnVector abandoned_part_scns_;
   TimePoint executor_end_time_;
 };
 

@@ -25,11 +25,14 @@ struct WriterControl {
   Scn accepted_scn;  // Storage has accepted the writer's records up to it.
   uint64_t routes_version =
       0;  // When it changes, short programs that wait for pages return to their origins.
+  // Per own or adopted stream, the first part of the last transaction that an earlier writer left unfinished;
+  // 0 if none.
+  ScnVector abandoned_part_scns;
 
   // Why a program that has not run is refused at once; nullptr if it runs or waits.
   [[nodiscard]] const char* find_refusal(TaskKind kind) const {
     if (disk_full_reason != nullptr && kind == TaskKind::kWrite) return disk_full_reason;
-    return is_outage || kind == TaskKind::kShortRead ? block_reason : nullptr;
+    return is_outage || kind == TaskKind::kPointLookup ? block_reason : nullptr;
   }
   // Why a program that would write `needed_size` bytes to each site is refused.
   [[nodiscard]] std::optional<std::string> find_space_refusal(TaskKind kind, uint64_t needed_size) const {
@@ -66,7 +69,7 @@ struct RecordBatch {
   [[nodiscard]] bool is_large() const { return frame.size() + outputs.size() >= kLargeSize; }
 };
 
-// The results of short reads.
+// The results of point lookups.
 struct ReadBatch {
   std::vector<ResultHeader> results;
   Bytes outputs;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "cluster/log/forwarding_queue.h"
 #include "cluster/log/log_context.h"
 #include "cluster/log/reply_queue.h"
@@ -35,6 +37,8 @@ class WriterProxy {
   void release_results(Scn accepted_scn);
   void expire_results(const Expiry& expiry);
 
+  [[nodiscard]] UnfinishedPrograms find_unfinished_programs(std::vector<TransactionId> ids) const;
+  [[nodiscard]] size_t get_held_result_count() const { return results_.get_size(); }
   [[nodiscard]] bool is_idle() const { return task_count_ == 0 && results_.is_empty(); }
 
  private:
@@ -49,8 +53,11 @@ class WriterProxy {
   WriterChannel& channel_;
   ResultHandler on_own_result_;
   WriterInput input_;
-  size_t task_count_ = 0;  // Of the tasks without a result.
+  size_t task_count_ = 0;                                             // Of the tasks without a result.
+  absl::flat_hash_set<std::pair<uint32_t, uint64_t>> forwarded_ids_;  // Of those from other origins.
   ReplyQueue<HeldResult> results_;
+  // Reported as unknown to another origin, which still accepts the result for kEvictionTimeout.
+  ReplyQueue<HeldResult> expired_results_;
   ForwardingQueue<ForwardedResults> forwarded_results_;
 };
 

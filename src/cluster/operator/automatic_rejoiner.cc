@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/control/export_rules.h"
 #include "cluster/operator/rejoin_messages.h"
 #include "common/protocol/failure_timing.h"
 
@@ -11,7 +12,8 @@ namespace {
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kRetryInterval = 2s;
 // Commits may be waiting for this site, so a third site that is silent must cost little time.
-constexpr OperatorSettings kOperatorSettings{.timeout = 2s, .status_timeout = 400ms, .poll_interval = 100ms};
+constexpr OperatorSettings kOperatorSettings{
+    .timeout = 2s, .status_timeout = 400ms, .max_status_timeout = 400ms, .poll_interval = 100ms};
 
 }  // namespace
 

@@ -4,7 +4,7 @@
 
 namespace redoguard {
 
-[[nodiscard]] bool retains_claimed_redo(const SiteStatus& status, const BackupClaim& claim);
+[[nodiscard]] bool retains_held_redo(const SiteStatus& status, const RetentionHold& hold);
 // Ascending by directory.
 [[nodiscard]] std::vector<BackupReport> summarize_backups(const ClusterState& state, WallTime now);
 

@@ -1,5 +1,6 @@
 #include "cluster/operator/dropped_redo.h"
 
+#include "common/protocol/hold_client.h"
 #include "common/redo/record_compression.h"
 
 namespace redoguard {
@@ -42,6 +43,16 @@ Task<Result<DroppedRedo>> scan_dropped_redo(OperatorContext& context, const std:
                                             const StorageStatus& storage, const EpochCut& limit,
                                             const std::vector<StreamPosition>& starts) {
   const Scn common_scn = limit.kept.get_minimum(limit.ends.size());
+  HoldClient hold(context.loop, site);
+  const Result<StorageStatus> held_status =
+      co_await hold.acquire_hold("rejoin", HoldScope::kRetainedRedo, context.settings.request_timeout);
+  if (!held_status) co_return tl::unexpected(held_status.error());
+  const auto is_retained = [](const StreamPosition& start, const StreamExtent& extent) {
+    return start.offset >= extent.start.offset;
+  };
+  // The next attempt selects `starts` from a newer status.
+  if (!std::ranges::equal(starts, held_status->streams, is_retained))
+    co_return make_error(ErrorCode::kUnavailable, "site {} has recycled redo since its last status", site);
   DroppedRedo dropped;
   for (StreamIndex stream = 0; stream < storage.streams.size(); ++stream) {
     StreamPosition start = starts[stream];

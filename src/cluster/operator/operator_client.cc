@@ -1,5 +1,7 @@
 #include "cluster/operator/operator_client.h"
 
+#include <absl/strings/str_split.h>
+
 namespace redoguard {
 namespace {
 
@@ -20,7 +22,8 @@ bool is_open_primary(const ClusterState& state, const std::string& site) {
 
 Result<> check_open_primary(const ClusterState& state, const std::string& site) {
   if (state.record && is_open_primary(state, site)) return {};
-  return make_error(ErrorCode::kConflict, "the primary, site {}, is not open", site);
+  return make_error(ErrorCode::kConflict, "the primary, site {}, {}", site,
+                    state.statuses.contains(site) ? "is not open" : "does not answer");
 }
 
 bool is_role_change_pending(const ClusterRecord& record, const std::string& site) {
@@ -42,16 +45,39 @@ std::vector<std::string> list_possible_primaries(const std::vector<SiteTopology>
   return names;
 }
 
+std::vector<std::string> split_site_list(const std::string& list) {
+  if (list.empty()) return {};
+  return absl::StrSplit(list, ',');
+}
+
+// The first of `sites` that can become the synchronous standby, or else the first but the primary, whose
+// check then gives the refusal. `sites` is not empty.
+std::string select_listed_standby(const ClusterState& state, std::vector<std::string> sites) {
+  const ClusterConfiguration& configuration = state.record->configuration;
+  std::erase(sites, configuration.primary_site);
+  const auto site = std::ranges::find_if(sites, [&](const std::string& name) {
+    return check_new_synchronous_standby(*state.record, name, state.statuses).has_value();
+  });
+  if (site != sites.end()) return *site;
+  return sites.empty() ? configuration.primary_site : sites.front();
+}
+
 ClusterRecord make_initial_record(const std::vector<SiteTopology>& sites, const std::string& primary_site,
-                                  const std::string& synchronous_site, EventLoop& loop) {
+                                  const std::string& standby_list, StreamIndex stream_count,
+                                  EventLoop& loop) {
   ClusterRecord record;
   ClusterConfiguration& configuration = record.configuration;
   configuration.version = configuration.protection_term = configuration.epoch.value = 1;
   configuration.database_id = {loop.generate_random() | 1};
-  configuration.stream_count = std::ranges::max(sites, {}, &SiteTopology::instance_count).instance_count;
+  configuration.stream_count = std::max<StreamIndex>(
+      stream_count, std::ranges::max(sites, {}, &SiteTopology::instance_count).instance_count);
   configuration.primary_site = primary_site;
-  configuration.synchronous_site = synchronous_site;
-  if (synchronous_site.empty()) configuration.protection_mode = ProtectionMode::kMaximumPerformance;
+  record.standby_sites = split_site_list(standby_list);
+  if (std::ranges::count(record.standby_sites, primary_site) == 0)
+    record.standby_sites.insert(record.standby_sites.begin(), primary_site);
+  const std::vector<std::string> standbys = list_listed_standbys(record);
+  if (!standbys.empty()) configuration.synchronous_site = standbys.front();
+  if (standbys.empty()) configuration.protection_mode = ProtectionMode::kMaximumPerformance;
   record.history.push_back({Promotion{.id = loop.generate_random(),
                                       .target = primary_site,
                                       .is_lossless = true,
@@ -66,10 +92,9 @@ OperatorClient::OperatorClient(EventLoop& loop, std::vector<SiteTopology> sites,
                                const ConfigurationStoreFactory& create_store, OperatorSettings settings)
     : context_(loop, std::move(sites), create_store, settings), copier_(context_) {}
 
-void OperatorClient::initialize_cluster(std::string primary_site, std::string synchronous_site,
+void OperatorClient::initialize_cluster(std::string primary_site, std::string standby_list,
                                         Callback callback) {
-  start_procedure(run_initialization(std::move(primary_site), std::move(synchronous_site)),
-                  std::move(callback));
+  start_procedure(run_initialization(std::move(primary_site), std::move(standby_list)), std::move(callback));
 }
 
 void OperatorClient::promote_site(std::string site, FailoverOptions options, Callback callback) {
@@ -80,8 +105,8 @@ void OperatorClient::switch_primary(std::string site, Callback callback) {
   start_procedure(run_switchover(std::move(site)), std::move(callback));
 }
 
-void OperatorClient::set_protection(ProtectionMode mode, std::string synchronous_site, Callback callback) {
-  start_procedure(run_protection_change(mode, std::move(synchronous_site)), std::move(callback));
+void OperatorClient::set_protection(ProtectionMode mode, std::string standby_list, Callback callback) {
+  start_procedure(run_protection_change(mode, std::move(standby_list)), std::move(callback));
 }
 
 void OperatorClient::seed_site(std::string site, CopyOptions options, Callback callback) {
@@ -105,9 +130,9 @@ Task<> OperatorClient::run_procedure(Task<Outcome> procedure, Callback callback)
 }
 
 Task<OperatorClient::Outcome> OperatorClient::run_initialization(std::string primary_site,
-                                                                 std::string synchronous_site) {
+                                                                 std::string standby_list) {
   while (true) {
-    const Result<bool> is_finished = co_await advance_initialization(primary_site, synchronous_site);
+    const Result<bool> is_finished = co_await advance_initialization(primary_site, standby_list);
     if (is_finished.value_or(false)) co_return std::string("the database is initialized");
     if (is_finished) continue;
     const Result<> retry = co_await context_.wait_before_retry(is_finished.error());
@@ -118,7 +143,7 @@ Task<OperatorClient::Outcome> OperatorClient::run_initialization(std::string pri
 // The record exists first, so that a repeated run gives every site the same database. No site opens before
 // the record is marked initialized, so initializing an empty site never replaces a lost disk.
 Task<Result<bool>> OperatorClient::advance_initialization(const std::string& primary_site,
-                                                          const std::string& synchronous_site) {
+                                                          const std::string& standby_list) {
   const ClusterState state = co_await context_.collector.fetch_state();
   if (state.record && state.record->is_initialized) co_return true;
   for (const SiteTopology& site : context_.sites) {
@@ -131,15 +156,15 @@ Task<Result<bool>> OperatorClient::advance_initialization(const std::string& pri
     }
   }
   ConfigurationStore& store = context_.collector.get_store();
-  const auto read = start_store_transaction(store, {{}, {}, {kRecordKey}}, context_.settings.status_timeout);
+  const auto read = start_store_transaction(store, {{}, {}, {kRecordKey}}, context_.get_status_timeout());
   const Result<StoreResponse> response = co_await read;
   if (!response) co_return tl::unexpected(response.error());
   const StoredValue& stored = response->values.front();
 
   Result<ClusterRecord> record = decode_cluster_record(stored.value);
   if (stored.revision == 0) {
-    record = state.record.value_or(
-        make_initial_record(context_.sites, primary_site, synchronous_site, context_.loop));
+    record = state.record.value_or(make_initial_record(context_.sites, primary_site, standby_list,
+                                                       context_.settings.stream_count, context_.loop));
   } else {
     if (!record) co_return tl::unexpected(record.error());
     if (record->is_initialized) co_return true;
@@ -154,17 +179,20 @@ Task<Result<bool>> OperatorClient::advance_initialization(const std::string& pri
     }
     // A later transfer of the store's leader would interrupt the first leases.
     const Future<bool> leader_transfer;
-    store.prefer_leader_site(synchronous_site, [leader_transfer] { leader_transfer.set_value(true); });
+    store.prefer_leader_site(select_store_leader_site(*record),
+                             [leader_transfer] { leader_transfer.set_value(true); });
     co_await leader_transfer;
     // Storage that keeps running opens the first epoch without a comparison.
     record->history.back().promotion.storage_start_id =
         state.statuses.at(record->configuration.primary_site).storage.view.storage_start_id;
+    if (const SiteStatus* standby = find_site_status(state.statuses, record->configuration.synchronous_site))
+      record->grantor_start_id = standby->storage.view.storage_start_id;
     record->is_initialized = true;
     ++record->configuration.version;
   }
   const auto write = start_store_transaction(
       store, {{{kRecordKey, stored.revision}}, {{kRecordKey, encode_control_value(*record)}}},
-      context_.settings.status_timeout);
+      context_.get_status_timeout());
   const Result<StoreResponse> outcome = co_await write;
   if (!outcome) co_return tl::unexpected(outcome.error());
   co_return false;
@@ -178,13 +206,22 @@ Task<Result<typename Request::Response>> OperatorClient::send_to_coordinator(con
   if (members.empty())
     co_return make_error(ErrorCode::kUnavailable, "no instance of site {} is running", site);
   const auto future = context_.clients.send_request(site, members.front().instance, Service::kAgent, request,
-                                                    2 * context_.settings.status_timeout);
+                                                    2 * context_.get_status_timeout());
   co_return co_await future;
 }
 
+Task<Result<EmptyResponse>> OperatorClient::send_maintenance_request(const std::string& site,
+                                                                     const SiteStatus& status,
+                                                                     const ChangeMaintenance& request) {
+  return send_to_coordinator(site, status, request);
+}
+
 Task<Result<SiteStatus>> OperatorClient::fetch_target_status(const std::string& site) {
-  Result<SiteStatus> status =
-      co_await context_.clients.fetch_site_status(site, context_.settings.status_timeout);
+  StatusRounds rounds(context_.loop, context_.get_status_timeout(), context_.settings.max_status_timeout);
+  Result<SiteStatus> status;
+  do {
+    status = co_await context_.clients.fetch_site_status(site, rounds.get_timeout());
+  } while (!status && rounds.start_next_round());
   if (!status) co_return make_error(ErrorCode::kConflict, "the storage of site {} is unreachable", site);
   if (status->is_empty() || !status->control.newest_record) {
     co_return make_error(ErrorCode::kConflict, "site {} has no complete copy of the database", site);
@@ -225,7 +262,7 @@ Task<std::string> OperatorClient::describe_synchronous_standby(const ClusterReco
       co_await context_.wait_for_standby(configuration.synchronous_site, record, kStandbyWaitDuration);
   if (readiness) {
     const Result<SiteStatus> status = co_await context_.clients.fetch_site_status(
-        configuration.synchronous_site, context_.settings.status_timeout);
+        configuration.synchronous_site, context_.get_status_timeout());
     if (status) readiness = check_storage_writable(configuration.synchronous_site, *status);
   }
   if (readiness) co_return fmt::format("site {} is the synchronous standby", configuration.synchronous_site);
@@ -234,7 +271,7 @@ Task<std::string> OperatorClient::describe_synchronous_standby(const ClusterReco
 }
 
 Task<Result<>> OperatorClient::check_sites_stopped(const std::vector<std::string>& sites_off) {
-  const Duration timeout = context_.settings.status_timeout;
+  const Duration timeout = context_.get_status_timeout();
   // Each future gets the refusal if its process answers.
   std::vector<Future<Result<>>> probes;
   const auto make_refusal = [](const std::string& site, const std::string& process) -> Result<> {
@@ -270,7 +307,7 @@ Task<Result<>> OperatorClient::check_sites_stopped(const std::vector<std::string
 }
 
 Task<Result<>> OperatorClient::store_record_on_site(const ClusterRecord& record, const std::string& site) {
-  const Duration timeout = context_.settings.status_timeout;
+  const Duration timeout = context_.get_status_timeout();
   const Result<SiteStatus> status = co_await context_.clients.fetch_site_status(site, timeout);
   if (!status || status->is_empty() || status->is_foreign_to(record) ||
       compare_records(record, *status->control.newest_record) != RecordOrder::kDescendant) {
@@ -298,7 +335,7 @@ Task<Result<EmptyResponse>> OperatorClient::send_failover_request(const std::str
     const std::string& other = entry.first;
     if (!needs_fence || other == site || std::ranges::count(request.fenced_sites, other) != 0) continue;
     const Result<std::optional<SiteStatus>> fenced =
-        co_await context_.clients.fence_site(other, record, context_.settings.status_timeout);
+        co_await context_.clients.fence_site(other, record, context_.get_status_timeout());
     if (fenced && *fenced) {
       if ((*fenced)->storage.view.storage_start_id != entry.second.storage.view.storage_start_id) {
         co_return make_error(ErrorCode::kConflict,
@@ -338,14 +375,23 @@ Task<OperatorClient::Outcome> OperatorClient::run_failover(std::string site, Fai
   for (const std::string& other : options.sites_off) {
     if (validity) validity = context_.check_site_name(other);
   }
+  for (const std::string& other : options.storage_off_sites) {
+    if (validity) validity = context_.check_site_name(other);
+  }
   if (!validity) co_return tl::unexpected(validity.error());
   // The target may be cut off from sites that this command reaches. A lossless failover needs no such view.
   Result<ClusterState> state = ClusterState{};
-  if (context_.settings.is_dry_run || options.accepts_data_loss || !options.sites_off.empty()) {
+  if (context_.settings.is_dry_run || options.accepts_data_loss || !options.sites_off.empty() ||
+      !options.storage_off_sites.empty()) {
     state = co_await context_.fetch_state();
     if (!state) co_return tl::unexpected(state.error());
   }
   const bool is_promoted = is_open_primary(*state, site);
+  for (const std::string& other : options.storage_off_sites) {
+    if (!is_promoted && state->statuses.contains(other))
+      co_return make_error(ErrorCode::kConflict, "--storage-off names site {}, whose storage is running",
+                           other);
+  }
   if (!options.sites_off.empty() &&
       !(is_promoted && (state->has_store_majority || state->record->is_detached))) {
     validity = co_await check_sites_stopped(options.sites_off);
@@ -368,14 +414,20 @@ Task<OperatorClient::Outcome> OperatorClient::run_failover(std::string site, Fai
     co_return co_await preview_failover(site, request);
   }
 
+  // A request after the cut has no pending promotion, and so clears `request.fenced_sites`.
+  std::vector<std::string> fenced_sites;
+  const auto save_fenced_sites = [&] {
+    if (!request.fenced_sites.empty()) fenced_sites = request.fenced_sites;
+  };
   const RequestSender send_request = [&](const SiteStatus& target) {
+    save_fenced_sites();
     return send_failover_request(site, target, state->statuses, request);
   };
   const Result<ClusterRecord> record = co_await request_promotion(site, send_request);
   if (!record) co_return tl::unexpected(record.error());
-  // A failure is harmless, because these sites hold the pending promotion.
-  for (const std::string& other : request.fenced_sites)
-    std::ignore = co_await store_record_on_site(*record, other);
+  save_fenced_sites();
+  // A failure cannot open a second primary, because these sites hold the pending promotion.
+  for (const std::string& other : fenced_sites) std::ignore = co_await store_record_on_site(*record, other);
   Outcome standby;
   if (options.protection_mode && options.protection_mode != record->configuration.protection_mode) {
     // An automatic failover came first.
@@ -459,27 +511,35 @@ Task<Result<>> OperatorClient::wait_for_new_standby(const std::string& site, Clu
 }
 
 Task<OperatorClient::Outcome> OperatorClient::run_protection_change(ProtectionMode mode,
-                                                                    std::string synchronous_site) {
-  const ChangeProtection request{mode, synchronous_site};
+                                                                    std::string standby_list) {
   const ClusterStatus cluster = co_await context_.collector.fetch_status();
   const ClusterState& state = cluster.state;
   if (const Result<> found = state.check_record_found(); !found) co_return tl::unexpected(found.error());
   const ClusterConfiguration& configuration = state.record->configuration;
   const std::string& primary = configuration.primary_site;
   if (const Result<> open = check_open_primary(state, primary); !open) co_return tl::unexpected(open.error());
+  const std::vector<std::string> standby_sites = split_site_list(standby_list);
+  if (std::ranges::count(standby_sites, "") != 0)
+    co_return make_error(ErrorCode::kInvalidArgument, "--sync-standby '{}' has an empty site name",
+                         standby_list);
+  const std::string synchronous_site =
+      standby_sites.empty() ? std::string() : select_listed_standby(state, standby_sites);
+  const ChangeProtection request{mode, synchronous_site, standby_sites};
   const Result<ClusterRecord> next =
-      plan_protection_change(*state.record, context_.sites, mode, synchronous_site);
+      plan_protection_change(*state.record, context_.sites, mode, synchronous_site, standby_sites);
   if (!next) co_return tl::unexpected(next.error());
   const std::string& next_standby = next->configuration.synchronous_site;
   const bool changes_standby = next_standby != configuration.synchronous_site;
   const bool changes_mode = mode != configuration.protection_mode;
+  const bool changes_list = get_standby_sites(*next) != get_standby_sites(*state.record);
   // Maximum availability degrades by itself, but maximum protection would stop the commits.
   if (changes_standby || (mode == ProtectionMode::kMaximumProtection && !configuration.requires_standby())) {
     const Result<> readiness = co_await wait_for_new_standby(next_standby, cluster);
     if (!readiness) co_return tl::unexpected(readiness.error());
   }
   if (context_.settings.is_dry_run) {
-    if ((changes_standby || changes_mode) && !state.has_store_majority && !state.record->is_detached)
+    if ((changes_standby || changes_mode || changes_list) && !state.has_store_majority &&
+        !state.record->is_detached)
       co_return make_error(ErrorCode::kConflict, "etcd has no majority");
     co_return fmt::format("the protection mode would be {} with synchronous standby {}",
                           get_protection_mode_name(mode), next->configuration.synchronous_site);
@@ -487,10 +547,12 @@ Task<OperatorClient::Outcome> OperatorClient::run_protection_change(ProtectionMo
 
   for (bool is_requested = false;;) {
     const Result<SiteStatus> status =
-        co_await context_.clients.fetch_site_status(primary, context_.settings.status_timeout);
+        co_await context_.clients.fetch_site_status(primary, context_.get_status_timeout());
     Error error{ErrorCode::kUnavailable, fmt::format("site {} has not adopted the change", primary)};
     if (status && is_requested && status->get_configuration().protection_mode == mode &&
-        (synchronous_site.empty() || status->get_configuration().synchronous_site == synchronous_site)) {
+        (standby_sites.empty() ||
+         get_standby_sites(*status->control.newest_record) == get_standby_sites(*next)) &&
+        (!changes_standby || status->get_configuration().protection_term != configuration.protection_term)) {
       const std::string standby = co_await describe_synchronous_standby(*status->control.newest_record);
       co_return fmt::format("the protection mode is {}; {}", get_protection_mode_name(mode), standby);
     }

@@ -16,13 +16,18 @@ class OperatorClient {
   OperatorClient(EventLoop& loop, std::vector<SiteTopology> sites,
                  const ConfigurationStoreFactory& create_store, OperatorSettings settings = {});
 
-  // Needs the store and the storage service of every site. An empty `synchronous_site` gives maximum
-  // performance.
-  void initialize_cluster(std::string primary_site, std::string synchronous_site, Callback callback);
+  // Needs the store and the storage service of every site. `standby_list` has the comma-separated names of
+  // the synchronous standbys, in their order. An empty one gives maximum performance.
+  void initialize_cluster(std::string primary_site, std::string standby_list, Callback callback);
   void promote_site(std::string site, FailoverOptions options, Callback callback);
   void switch_primary(std::string site, Callback callback);
-  // An empty `synchronous_site` keeps the current one.
-  void set_protection(ProtectionMode mode, std::string synchronous_site, Callback callback);
+  // The first usable site of `standby_list` becomes the synchronous standby. An empty list keeps the current
+  // one.
+  void set_protection(ProtectionMode mode, std::string standby_list, Callback callback);
+  // Moves the roles of `site` to other sites, and returns once it can be stopped.
+  void begin_maintenance(std::string site, Callback callback);
+  // Waits until `site` has caught up, and moves them back.
+  void end_maintenance(std::string site, Callback callback);
   void seed_site(std::string site, CopyOptions options, Callback callback);
   void rejoin_site(std::string site, CopyOptions options, Callback callback);
 
@@ -32,9 +37,8 @@ class OperatorClient {
 
   void start_procedure(Task<Outcome> procedure, Callback callback);
   Task<> run_procedure(Task<Outcome> procedure, Callback callback);
-  Task<Outcome> run_initialization(std::string primary_site, std::string synchronous_site);
-  Task<Result<bool>> advance_initialization(const std::string& primary_site,
-                                            const std::string& synchronous_site);
+  Task<Outcome> run_initialization(std::string primary_site, std::string standby_list);
+  Task<Result<bool>> advance_initialization(const std::string& primary_site, const std::string& standby_list);
   // Fails if the storage service, an instance or the store's member of one of `sites_off` answers.
   Task<Result<>> check_sites_stopped(const std::vector<std::string>& sites_off);
   // Spares `site`, which the promoted site may not reach, the wait for the end of a detached promotion.
@@ -49,7 +53,7 @@ class OperatorClient {
   Task<Result<>> wait_for_apply(const std::string& site, ClusterStatus status);
   Task<Outcome> run_failover(std::string site, FailoverOptions options);
   Task<Outcome> run_switchover(std::string site);
-  Task<Outcome> run_protection_change(ProtectionMode mode, std::string synchronous_site);
+  Task<Outcome> run_protection_change(ProtectionMode mode, std::string standby_list);
   // Refuses a site that is unreachable or empty.
   Task<Result<SiteStatus>> fetch_target_status(const std::string& site);
   Task<Result<ClusterRecord>> request_promotion(const std::string& site, const RequestSender& send_request);
@@ -62,6 +66,16 @@ class OperatorClient {
                                                                const SiteStatus& status,
                                                                const Request& request);
   Task<std::string> describe_synchronous_standby(const ClusterRecord& record);
+  Task<Result<EmptyResponse>> send_maintenance_request(const std::string& site, const SiteStatus& status,
+                                                       const ChangeMaintenance& request);
+
+  // In operator_client_maintenance.cc.
+  Task<Outcome> run_maintenance_start(std::string site);
+  Task<Outcome> run_maintenance_end(std::string site);
+  // Returns a record that has the change.
+  Task<Result<ClusterRecord>> request_maintenance_change(ChangeMaintenance request);
+  // Also waits for `request.synchronous_site`, before the change and after it.
+  Task<Result<ClusterRecord>> replace_synchronous_standby(ChangeMaintenance request);
 
   OperatorContext context_;
   SiteCopier copier_;

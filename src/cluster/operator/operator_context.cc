@@ -17,7 +17,7 @@ OperatorContext::OperatorContext(EventLoop& event_loop, std::vector<SiteTopology
     : loop(event_loop),
       sites(std::move(topology)),
       settings(operator_settings),
-      collector(loop, sites, create_store, settings.status_timeout),
+      collector(loop, sites, create_store, settings.status_timeout, settings.max_status_timeout),
       clients(loop),
       timer_(loop) {}
 
@@ -83,9 +83,9 @@ Task<Result<>> OperatorContext::wait_for_standby(const std::string& site, const 
     }
     if (status->is_empty()) co_return make_error(ErrorCode::kConflict, "site {} is empty", site);
     co_await clients.fetch_apply_failure(site, *status, settings.status_timeout);
-    if (!status->storage.damage.empty()) {
+    if (!status->storage.corruptions.is_empty()) {
       co_return make_error(ErrorCode::kConflict, "site {0} is damaged: {1}; run `redoguard seed {0}`", site,
-                           status->storage.damage);
+                           status->storage.corruptions.get_description());
     }
     SiteStatuses statuses;
     statuses.emplace(site, *status);
@@ -136,7 +136,7 @@ Task<Result<>> OperatorContext::wait_for_backlog(const std::string& site, const 
       co_return make_error(ErrorCode::kConflict, "the primary has changed from site {} to site {}",
                            primary_site, configuration.primary_site);
     }
-    if (lag + kMinLagReduction < lowest_lag) {
+    if (lag < lowest_lag - kMinLagReduction) {
       lowest_lag = lag;
       restart_timeout();
     }

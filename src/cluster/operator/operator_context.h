@@ -7,15 +7,18 @@ namespace redoguard {
 struct OperatorSettings {
   bool is_dry_run = false;  // Check and describe, and change nothing.
   Duration timeout = 60s;   // Of a procedure; a copy starts it again whenever it makes progress.
-  Duration status_timeout = 800ms;
+  Duration status_timeout = kDefaultStatusTimeout;
+  Duration max_status_timeout = kDefaultMaxStatusTimeout;  // See StatusRounds.
   Duration request_timeout = 20s;
   Duration poll_interval = 20ms;
   // A switchover first waits this long for a new primary to record its opening in the history.
   Duration opening_record_timeout{};
   // A change of the synchronous standby first waits this long for that site to adopt the current epoch.
   Duration epoch_adoption_timeout{};
-  uint32_t copy_batch_page_count = 512;
-  uint32_t copy_batch_count = 8;             // Batches in flight.
+  // Of a new database. It gets at least one stream for each instance of the largest site.
+  StreamIndex stream_count = 0;
+  uint32_t copy_batch_page_count = 128;      // A redo write of the source may wait for one whole request.
+  uint32_t copy_batch_count = 32;            // Batches in flight.
   uint32_t copy_progress_page_count = 8192;  // A seed stores its progress after this many pages.
 };
 
@@ -41,6 +44,7 @@ class OperatorContext {
   Task<Result<>> wait_for_opening_record();
   // Waits up to `epoch_adoption_timeout`, because a role command can return before `site` has followed.
   Task<> wait_for_epoch_adoption(const std::string& site);
+  [[nodiscard]] Duration get_status_timeout() const { return collector.get_adapted_timeout(); }
   [[nodiscard]] Duration get_request_timeout() const;
 
   EventLoop& loop;

@@ -17,15 +17,15 @@ Result<> validate_images(const PageImages& images, DatabaseId database_id) {
   return validity;
 }
 
-PageImages skip_damaged_pages(const PageImages& images, const PageTransfer& transfer) {
+PageImages skip_corrupt_pages(const PageImages& images, const PageTransfer& transfer) {
   PageImages result{.unchanged_pages = images.unchanged_pages, .unchanged_scns = images.unchanged_scns};
   Bytes pages;
   for (size_t index = 0; index < images.page_ids.size(); ++index) {
     const PageId page_id = images.page_ids[index];
     const ByteSpan page = images.pages.get_span().substr(index * kPageSize, kPageSize);
     const bool is_skipped =
-        !validate_page(page, transfer.database_id, page_id) && transfer.may_skip_page(page_id);
-    if (is_skipped && transfer.skips_unused_pages) continue;
+        !validate_page(page, transfer.source.database_id, page_id) && transfer.may_skip_page(page_id);
+    if (is_skipped && transfer.options.omits_holes) continue;
     result.page_ids.push_back(page_id);
     if (!is_skipped) pages.append(page);
     pages.resize(result.page_ids.size() * kPageSize);
@@ -54,34 +54,15 @@ PageSink make_site_page_sink(OperatorContext& context, std::string site, Fencing
   };
 }
 
-Task<Result<std::vector<PageId>>> list_stored_pages(OperatorContext& context, const std::string& site,
-                                                    PageId& next_page_id, PageId limit) {
-  const ListStoredPages request{
-      {next_page_id, std::min(limit, PageId{next_page_id.value + kMaxListedPageCount})}};
-  const Result<PageRanges> stored =
-      co_await context.clients.send_storage_request(site, request, context.settings.request_timeout);
-  if (!stored) co_return tl::unexpected(stored.error());
-  context.restart_timeout();
-  std::vector<PageId> page_ids;
-  for (const PageRange& range : stored->ranges) {
-    for (next_page_id = range.start; next_page_id < range.end; ++next_page_id.value) {
-      if (page_ids.size() == context.settings.copy_progress_page_count) co_return page_ids;
-      page_ids.push_back(next_page_id);
-    }
-  }
-  next_page_id = request.range.end;
-  co_return page_ids;
-}
-
-Task<Result<>> transfer_pages(OperatorContext& context, const PageTransfer& transfer,
-                              const std::vector<PageId>& page_ids, const PageSink& sink) {
+Task<Result<>> transfer_pages(const PageTransfer& transfer, const std::vector<PageId>& page_ids,
+                              const PageSink& sink, std::vector<PageId>& unread_page_ids) {
+  OperatorContext& context = transfer.source.context;
   const OperatorSettings& settings = context.settings;
   const auto start_read = [&](std::span<const PageId> batch) {
-    const ReadPages request{.page_ids = {batch.begin(), batch.end()},
-                            .omits_unused_pages = transfer.skips_unused_pages,
-                            .unchanged_scn = transfer.unchanged_scn};
-    return context.clients.send_request(transfer.source_site, {}, Service::kPageStorage, request,
-                                        settings.request_timeout);
+    return transfer.source.send_read(ReadPages{.page_ids = {batch.begin(), batch.end()},
+                                               .omits_unused_pages = transfer.options.omits_holes,
+                                               .unchanged_scn = transfer.options.unchanged_scn,
+                                               .trusts_page_scns = transfer.options.trusts_page_scns});
   };
   struct Read {
     std::span<const PageId> page_ids;
@@ -105,14 +86,22 @@ Task<Result<>> transfer_pages(OperatorContext& context, const PageTransfer& tran
     const Read read = std::move(reads.front());
     reads.pop_front();
     Result<PageImages> images = co_await read.response;
-    if (!images) co_return tl::unexpected(images.error());
-    if (read.attempt_count == kPageReadAttemptCount && transfer.may_skip_page)
-      *images = skip_damaged_pages(*images, transfer);
-    if (Result<> validity = validate_images(*images, transfer.database_id); !validity) {
-      if (read.attempt_count == kPageReadAttemptCount) co_return validity;
+    if (!images) co_return get_outcome(images);
+    const bool is_last_attempt = read.attempt_count == kPageReadAttemptCount;
+    if (is_last_attempt) *images = skip_corrupt_pages(*images, transfer);
+    const Result<> validity = validate_images(*images, transfer.source.database_id);
+    if (validity) {
+      if (!images->page_ids.empty() || !images->unchanged_pages.empty())
+        writes.push_back(sink(std::move(*images)));
+    } else if (!is_last_attempt) {
       reads.push_front({read.page_ids, start_read(read.page_ids), read.attempt_count + 1});
-    } else if (!images->page_ids.empty() || !images->unchanged_pages.empty()) {
-      writes.push_back(sink(std::move(*images)));
+    } else {
+      while (!writes.empty()) {
+        const Result<> outcome = co_await wait_for_oldest_write(context, writes);
+        if (!outcome) co_return outcome;
+      }
+      unread_page_ids.assign(read.page_ids.data(), std::to_address(page_ids.end()));
+      co_return validity;
     }
   }
   co_return Result<>();

@@ -5,8 +5,8 @@
 #include "cluster/control/epoch_history.h"
 #include "cluster/control/role_rules.h"
 #include "cluster/operator/dropped_redo.h"
+#include "cluster/operator/target_export.h"
 #include "common/base/mutation.h"
-#include "common/protocol/damage_prefixes.h"
 #include "common/protocol/stream_positions.h"
 
 namespace redoguard {
@@ -27,8 +27,10 @@ Result<> check_rewind(const std::string& site, const SiteStatus& status, Scn com
   if (status.has_page_that_primary_lost())
     return make_seed_refusal(site, "site {} holds a commit that the disk of its primary lost", site);
   // Storage would not return the copied pages either.
-  if (status.storage.has_lost_page_scns || status.storage.damage.starts_with(kLostPageScnDamage))
-    return make_seed_refusal(site, "site {} is damaged: {}", site, status.storage.damage);
+  for (const CorruptionKind kind : {CorruptionKind::kIncompletePageScnIndex, CorruptionKind::kLostPageScn}) {
+    if (const Corruption* corruption = status.storage.corruptions.find_corruption(kind))
+      return make_seed_refusal(site, "site {} is damaged: {}", site, corruption->message);
+  }
   // A dropped transaction may have removed the last reference to a segment.
   if (status.storage.deletion_scn > common_scn && !is_mutation_enabled(Mutation::kRewindIgnoresDeletion)) {
     return make_seed_refusal(site, "site {} has deleted values that rows before SCN {} may reference", site,
@@ -42,14 +44,13 @@ Task<Result<>> check_source_redo(const SiteCopy& copy, const Checkpoint& checkpo
                                  std::vector<StreamPosition> ends) {
   Result<> outcome = make_error(ErrorCode::kNotFound, "recycled");
   if (is_redo_retained(copy.source, checkpoint)) {
-    outcome = co_await check_stored_frames(copy.context, copy.record.configuration.primary_site,
-                                           checkpoint.starts, ends);
+    outcome = co_await copy.reader->verify_frames(checkpoint.starts, ends);
   }
   // After another promotion, a start need not be a frame boundary.
   if (!outcome &&
       (outcome.error().code == ErrorCode::kNotFound || outcome.error().code == ErrorCode::kInvalidArgument))
     co_return make_seed_refusal(copy.site, "the primary has recycled the redo after SCN {}", checkpoint.scn);
-  co_return explain_source_damage(copy, outcome);
+  co_return explain_source_corruption(copy, outcome);
 }
 
 struct RewindPlan {
@@ -80,6 +81,10 @@ Task<Result<RewindPlan>> plan_rewind(SiteCopy& copy, EpochCut limit) {
   }
   if (!dropped) co_return tl::unexpected(dropped.error());
 
+  // An earlier plan may have verified other pages.
+  open_source(copy);
+  const Result<StorageStatus> held_status = co_await copy.reader->acquire_hold(HoldScope::kRetainedRedo);
+  if (!held_status) co_return tl::unexpected(held_status.error());
   // Recovery starts before the site's own checkpoint, the source's checkpoint and the dropped redo.
   RewindPlan plan{
       common_scn,
@@ -100,17 +105,21 @@ Task<Result<RewindPlan>> plan_rewind(SiteCopy& copy, EpochCut limit) {
   const std::vector<StreamPosition> tails = copy.source.get_tails();
   outcome = co_await check_source_redo(copy, checkpoint, tails);
   if (!outcome) co_return tl::unexpected(outcome.error());
-  const ClusterConfiguration& configuration = copy.record.configuration;
-  SkippedPages& skipped = copy.source_check.skipped_pages;
-  skipped = {};
-  outcome = co_await check_stored_pages(copy.context, configuration.primary_site, configuration.database_id,
-                                        plan.page_ids, copy.options.table_checks, skipped);
-  if (outcome) outcome = check_source_mismatch(copy);
-  if (!outcome) co_return tl::unexpected(explain_source_damage(copy, outcome).error());
-  outcome = co_await check_skipped_pages(copy.context, configuration.primary_site, checkpoint, skipped);
+  outcome = co_await copy.reader->verify_pages(plan.page_ids);
+  if (!outcome) co_return tl::unexpected(explain_source_corruption(copy, outcome).error());
+  outcome = co_await copy.reader->select_checkpoint(checkpoint);
   if (!outcome && outcome.error().code == ErrorCode::kCorruption)
     co_return make_seed_refusal(copy.site, "{}", outcome.error().message);
   if (!outcome) co_return tl::unexpected(outcome.error());
+  // The checks can take long enough for the primary to change.
+  const Result<SiteStatus> source = co_await fetch_valid_source(copy);
+  if (!source) co_return tl::unexpected(explain_source_corruption(copy, get_outcome(source)).error());
+  if (!plan.page_ids.empty() && may_hold_lost_commit(copy.target, copy.source)) {
+    co_return make_seed_refusal(
+        copy.site,
+        "the primary's pages were accepted with discard-page-scns, and may lack commits that site {} holds",
+        copy.site);
+  }
   co_return plan;
 }
 
@@ -131,9 +140,6 @@ Task<Result<>> copy_changed_pages(SiteCopy& copy, const std::vector<PageId>& pag
 Task<Result<>> rewind_pages(SiteCopy& copy, const EpochCut& limit) {
   const Result<RewindPlan> plan = co_await plan_rewind(copy, limit);
   if (!plan) co_return get_outcome(plan);
-  // The checks can take long enough for the primary to change.
-  const Result<SiteStatus> source = co_await fetch_valid_source(copy, plan->progress);
-  if (!source) co_return get_outcome(source);
   spdlog::info("rewinding a site: site={} page_count={}", copy.site, plan->page_ids.size());
   const ClusterConfiguration configuration = copy.target.get_configuration();
   const SiteControlState initial_control = copy.target.control;
@@ -154,8 +160,31 @@ Task<Result<>> rewind_pages(SiteCopy& copy, const EpochCut& limit) {
   co_return outcome;
 }
 
+// The site's coordinator may truncate as soon as the export is recorded.
+Task<Result<>> export_dropped_transactions(SiteCopy& copy, const ExportPlan& plan) {
+  const Result<> outcome = co_await check_void_export(copy, &*plan.limit);
+  if (!outcome) co_return outcome;
+  const Result<ExportReport> report = co_await export_from_target(copy, plan);
+  if (!report) co_return get_outcome(report);
+  const ClusterConfiguration configuration = copy.target.get_configuration();
+  SiteControlState control = copy.target.control;
+  control.newest_record = copy.record;
+  control.export_file = copy.options.is_automatic ? report->file : std::string();
+  control.exported_epoch_id = copy.exported_epoch_id;
+  co_return co_await update_target(copy, copy.target.get_role(), configuration, control);
+}
+
+// The end of a rewind erases the target's redo without an export, and keeps the copied pages.
+Result<> check_rewind_epoch(const SiteCopy& copy) {
+  if (!plan_export(copy.record, copy.site, copy.target, ErasureScope::kDroppedTail)) return {};
+  return make_seed_refusal(
+      copy.site, "the interrupted rejoin of site {} keeps transactions that epoch {} may have dropped",
+      copy.site, copy.record.configuration.epoch);
+}
+
 // An interrupted command may have made the plan long ago.
 Task<Result<>> finish_rewind(SiteCopy& copy) {
+  if (Result<> validity = check_rewind_epoch(copy); !validity) co_return validity;
   const std::vector<StreamPosition> tails = copy.target.get_tails();
   const Result<> outcome = co_await check_source_redo(copy, copy.target.control.copy->checkpoint, tails);
   if (!outcome || copy.context.settings.is_dry_run) co_return outcome;
@@ -187,10 +216,11 @@ Task<Result<>> attempt_rejoin(SiteCopy& copy) {
   const Result<FollowPlan> plan = plan_following(copy.record, copy.site, target);
   if (!plan) co_return tl::unexpected(plan.error());
   const bool needs_rewind = plan->needs_rewind || progress;
-  const bool needs_export = (plan->needs_export || needs_rewind) && is_export_due(copy);
+  const std::optional<ExportPlan> due_export = find_due_export(copy, ErasureScope::kDroppedTail);
   if (is_dry_run) {
-    Result<> outcome =
-        needs_export ? get_outcome(export_from_target(copy, plan->limit)) : download_from_target(copy);
+    Result<ExportReport> report;
+    if (due_export) report = co_await export_from_target(copy, *due_export);
+    Result<> outcome = due_export ? get_outcome(report) : download_from_target(copy);
     if (outcome && needs_rewind) {
       const Result<RewindPlan> rewind = co_await plan_rewind(copy, plan->limit);
       outcome = get_outcome(rewind);
@@ -203,18 +233,11 @@ Task<Result<>> attempt_rejoin(SiteCopy& copy) {
     co_return Result<>();
   }
 
-  const ClusterConfiguration configuration = target.get_configuration();
-  SiteControlState control = target.control;
-  control.newest_record = copy.record;
   Result<> outcome;
   if (is_target_open(copy)) {
     outcome = co_await close_target(copy);
-  } else if (needs_export) {
-    const Result<ExportReport> report = export_from_target(copy, plan->limit);
-    if (!report) co_return get_outcome(report);
-    control.export_file = copy.options.is_automatic ? report->file : std::string();
-    control.exported_epoch_id = copy.record.get_epoch_id();
-    outcome = co_await update_target(copy, target.get_role(), configuration, control);
+  } else if (due_export) {
+    outcome = co_await export_dropped_transactions(copy, *due_export);
   } else if (needs_rewind) {
     outcome = co_await rewind_pages(copy, plan->limit);
   }

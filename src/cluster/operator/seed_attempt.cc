@@ -2,12 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/control/early_shipping_rules.h"
-#include "cluster/control/epoch_history.h"
 #include "cluster/control/role_rules.h"
-#include "cluster/operator/page_transfer.h"
-#include "cluster/operator/segment_checker.h"
+#include "cluster/operator/pending_writes.h"
 #include "cluster/operator/segment_transfer.h"
+#include "cluster/operator/target_export.h"
 #include "common/base/mutation.h"
 
 namespace redoguard {
@@ -22,22 +20,12 @@ CopyProgress make_seed_progress(const StorageStatus& source) {
   return {false, source.view.storage_start_id, source.checkpoint, {}, source.page_limit};
 }
 
-// Whether the open primary has accepted everything that the site holds.
-bool is_contained_in(const std::string& name, const SiteStatus& site, const SiteStatus& primary,
-                     const ClusterRecord& record) {
-  if (may_hold_unflushed_frames(record, name, site, primary)) return true;
-  return site.is_in_epoch_of(record) && std::ranges::equal(site.storage.streams, primary.storage.streams,
-                                                           [](const auto& own, const auto& other) {
-                                                             return own.tail.scn <= other.tail.scn;
-                                                           });
-}
-
+// Also holds the source's present checkpoint.
 Task<Result<>> refresh_source(SiteCopy& copy) {
-  Result<SiteStatus> source = co_await copy.context.clients.fetch_site_status(
-      copy.record.configuration.primary_site, copy.context.get_request_timeout());
+  Result<StorageStatus> storage = co_await copy.reader->acquire_hold(HoldScope::kCheckpoint);
+  Result<SiteStatus> source = decode_site_status(std::move(storage));
   if (!source) co_return get_outcome(source);
-  if (!source->is_open_primary_of(copy.record) ||
-      source->storage.view.storage_start_id != copy.source_check.storage_start_id) {
+  if (!source->is_open_primary_of(copy.record) || !copy.reader->is_open_on(source->storage)) {
     co_return make_error(ErrorCode::kUnavailable, "the primary changed before the copy");
   }
   copy.source = std::move(*source);
@@ -54,19 +42,29 @@ Task<Result<bool>> check_replacement(SiteCopy& copy) {
   const Result<> outcome = co_await refresh_source(copy);
   if (!outcome) co_return tl::unexpected(outcome.error());
   if (copy.options.discards_data) co_return true;
-  if (!is_contained_in(copy.site, target, copy.source, copy.record)) {
+  if (!is_redo_on_primary(copy.record, copy.site, target, copy.source)) {
     co_return make_error(ErrorCode::kConflict,
                          "site {0} may hold transactions that the primary lacks; run `redoguard rejoin {0}`, "
                          "or add --discard-data",
                          copy.site);
   }
-  if (target.has_page_that_primary_lost()) {
-    co_return make_error(ErrorCode::kConflict,
-                         "site {} holds a commit that the primary's disk lost ({}); save it with "
-                         "`redoguard redo dump`, then add --discard-data",
-                         copy.site, target.storage.damage);
+  if (target.has_page_that_primary_lost() || !copy.lost_commit.empty()) {
+    co_return make_error(
+        ErrorCode::kConflict,
+        "site {} holds a commit that the primary's disk lost ({}); save it with "
+        "`redoguard redo dump`, then add --discard-data",
+        copy.site,
+        copy.lost_commit.empty() ? target.storage.corruptions.get_description() : copy.lost_commit);
   }
-  co_return has_gap || !target.storage.damage.empty();
+  const bool is_replaced = has_gap || !target.storage.corruptions.is_empty();
+  if (is_replaced && may_hold_lost_commit(target, copy.source)) {
+    co_return make_error(
+        ErrorCode::kConflict,
+        "site {} may hold a commit that the primary's disk lost, because the primary's pages "
+        "were accepted with discard-page-scns; add --discard-data, which exports all its rows first",
+        copy.site);
+  }
+  co_return is_replaced;
 }
 
 // The next attempt starts from a newer checkpoint.
@@ -76,94 +74,57 @@ Result<> make_recycling_retryable(Result<> outcome) {
   return outcome;
 }
 
-// A transaction may have reused a skipped page between its check and the source's present checkpoint.
-Task<Result<>> confirm_skipped_pages(SiteCopy& copy) {
-  const ClusterConfiguration& configuration = copy.record.configuration;
-  const std::string& site = configuration.primary_site;
-  SkippedPages& skipped = copy.source_check.skipped_pages;
-  const std::vector<PageId> page_ids(skipped.page_ids.begin(), skipped.page_ids.end());
-  SkippedPages confirmed;
-  Result<> outcome = co_await check_stored_pages(copy.context, site, configuration.database_id, page_ids,
-                                                 copy.options.table_checks, confirmed);
-  if (outcome)
-    outcome = co_await check_skipped_pages(copy.context, site, copy.source.storage.checkpoint, confirmed);
-  if (outcome) skipped = std::move(confirmed);
-  co_return outcome;
+Task<Result<>> select_newest_checkpoint(SiteCopy& copy) {
+  Result<> outcome = co_await refresh_source(copy);
+  if (outcome) outcome = co_await copy.reader->select_checkpoint(copy.source.storage.checkpoint);
+  if (!outcome) co_return outcome;
+  const Result<StorageStatus> status = co_await copy.reader->confirm_source();
+  co_return get_outcome(status);
 }
 
-// The target may have the last intact copy of anything. A passed step is not repeated, because its progress
-// would restart the timeout in each attempt.
-Task<Result<>> check_source(SiteCopy& copy) {
-  const ClusterConfiguration& configuration = copy.record.configuration;
-  const std::string& site = configuration.primary_site;
-  const TableChecks& table_checks = copy.options.table_checks;
-  SourceCheck& check = copy.source_check;
-  for (PageId next_page_id; !check.are_pages_checked && next_page_id < copy.source.storage.page_limit;) {
-    const Result<std::vector<PageId>> page_ids =
-        co_await list_stored_pages(copy.context, site, next_page_id, copy.source.storage.page_limit);
-    if (!page_ids) co_return get_outcome(page_ids);
-    const Result<> outcome = co_await check_stored_pages(copy.context, site, configuration.database_id,
-                                                         *page_ids, table_checks, check.skipped_pages);
-    if (!outcome) co_return outcome;
-  }
-  check.are_pages_checked = true;
-  if (!check.are_values_checked && table_checks.check_values) {
-    if (Result<> outcome = table_checks.check_values(site); !outcome) co_return outcome;
-    copy.context.restart_timeout();
-  }
-  check.are_values_checked = true;
-  Result<> outcome = co_await refresh_source(copy);
-  if (outcome) outcome = check_source_mismatch(copy);
-  const Checkpoint& checkpoint = copy.source.storage.checkpoint;
+// The target may have the last intact copy of anything.
+Task<Result<>> verify_source(SiteCopy& copy) {
+  Result<> outcome = co_await copy.reader->verify_database(copy.source.storage.page_limit);
+  if (outcome) outcome = co_await select_newest_checkpoint(copy);
   const std::vector<StreamPosition> tails = copy.source.get_tails();
-  if (outcome) outcome = co_await check_stored_frames(copy.context, site, checkpoint.starts, tails);
-  if (outcome) outcome = co_await confirm_skipped_pages(copy);
-  check.is_redo_checked = outcome.has_value();
+  if (outcome) outcome = co_await copy.reader->verify_frames(copy.source.storage.checkpoint.starts, tails);
+  copy.is_source_redo_verified = outcome.has_value();
   co_return make_recycling_retryable(outcome);
 }
 
-Result<> export_before_seed(SiteCopy& copy) {
-  const SiteStatus& target = copy.target;
-  const std::optional<CopyProgress>& progress = target.control.copy;
-  const bool has_own_redo =
-      !target.is_empty() || (progress && progress->is_rewind && !progress->are_pages_copied);
-  if (!has_own_redo) return {};
-  // Without a limit it is unknown which transactions the primary lacks, so all are exported.
-  std::optional<EpochCut> limit;
-  if (target.has_page_that_primary_lost()) return get_outcome(export_from_target(copy, limit));
-  if (!target.is_in_epoch_of(copy.record)) {
-    if (!is_export_due(copy)) return download_from_target(copy);
-    if (const Result<FollowPlan> plan = plan_following(copy.record, copy.site, target)) limit = plan->limit;
-  } else {
-    if (is_contained_in(copy.site, target, copy.source, copy.record)) {
-      return copy.options.discards_data ? download_from_target(copy) : Result<>();
-    }
-    limit = {copy.record.configuration.epoch, copy.source.get_tails(), copy.source.get_durable_vector()};
-  }
-  return get_outcome(export_from_target(copy, limit));
+Task<Result<>> export_before_seed(SiteCopy& copy) {
+  const std::optional<ExportPlan> plan = find_due_export(copy, ErasureScope::kDatabase);
+  if (!plan) co_return copy.options.discards_data ? download_from_target(copy) : Result<>();
+  const Result<ExportReport> report = co_await export_from_target(copy, *plan);
+  co_return get_outcome(report);
+}
+
+Task<Result<uint64_t>> open_values(SiteCopy& copy, const CopyProgress& progress) {
+  const auto ranges = co_await copy.reader->list_value_ranges(progress.next_position);
+  if (!ranges) co_return tl::unexpected(ranges.error());
+  copy.reader->select_values(
+      *ranges, {.batch_size = uint64_t{copy.context.settings.copy_batch_page_count} * kPageSize});
+  co_return get_total_size(*ranges);
 }
 
 Task<Result<>> describe_seed(SiteCopy& copy, CopyProgress progress) {
   const std::string& source_site = copy.record.configuration.primary_site;
-  const auto ranges = co_await list_stored_ranges(copy.context, source_site, progress.next_position,
-                                                  progress.checkpoint.starts);
-  if (!ranges) co_return get_outcome(ranges);
-  copy.summary +=
-      fmt::format("{} MiB of segments and {} pages would be copied from site {} to site {}",
-                  get_total_size(*ranges) / kMebibyte,
-                  progress.page_limit.value - progress.next_page_id.value, source_site, copy.site);
+  const Result<uint64_t> value_size = co_await open_values(copy, progress);
+  if (!value_size) co_return get_outcome(value_size);
+  copy.summary += fmt::format(
+      "{} MiB of segments and {} pages would be copied from site {} to site {}", *value_size / kMebibyte,
+      progress.page_limit.value - progress.next_page_id.value, source_site, copy.site);
   co_return Result<>();
 }
 
 // The target's checkpoint is set first, because the other sites retain redo from there.
 Task<Result<>> begin_seed(SiteCopy& copy) {
   // During the export, the primary may have failed, or recycled the redo after its earlier checkpoint.
-  Result<> outcome = co_await refresh_source(copy);
-  if (outcome) outcome = check_source_mismatch(copy);
-  if (outcome) outcome = co_await confirm_skipped_pages(copy);
-  if (!outcome) co_return explain_source_damage(copy, make_recycling_retryable(outcome));
+  Result<> outcome = co_await select_newest_checkpoint(copy);
+  if (!outcome) co_return explain_source_corruption(copy, make_recycling_retryable(outcome));
   spdlog::info("starting a seed: site={}", copy.site);
   SiteControlState control{copy.record, copy.record.get_epoch_ids()};
+  control.exported_epoch_id = copy.exported_epoch_id;
   control.copy.emplace();
   outcome = co_await reset_target(copy, control, copy.source.storage.checkpoint);
   if (!outcome) co_return outcome;
@@ -171,62 +132,64 @@ Task<Result<>> begin_seed(SiteCopy& copy) {
   co_return co_await update_target(copy, SiteRole::kEmpty, copy.record.configuration, control);
 }
 
-struct SegmentCopy {
-  std::span<const StreamRange> remaining_ranges;
-  std::vector<StreamRange> unchecked_ranges;  // Copied, and holding a frame that ends in a remaining range.
-  SegmentChecker checker;
-};
-
-// A damaged frame matters only if a row references a damaged value in it, which the source then repairs.
-Task<Result<>> copy_segment_batch(SiteCopy& copy, SegmentCopy& segments, CopyProgress& progress) {
-  const std::string& source_site = copy.record.configuration.primary_site;
-  const std::span batch =
-      take_ranges(segments.remaining_ranges,
-                  kSegmentProgressFactor * copy.context.settings.copy_progress_page_count * kPageSize);
-  std::vector<StreamRange>& unchecked_ranges = segments.unchecked_ranges;
-  unchecked_ranges.insert(unchecked_ranges.end(), batch.begin(), batch.end());
-  const SegmentSink write_bytes =
-      make_site_segment_sink(copy.context, copy.site, copy.target.storage.view.record.revision);
-  bool is_intact = true;
-  const SegmentSink sink = [&](ValuePosition position, SharedBytes bytes) {
-    is_intact = segments.checker.check_bytes(position, bytes.get_span()) && is_intact;
-    return write_bytes(position, std::move(bytes));
-  };
-  Result<> outcome = co_await transfer_ranges(copy.context, source_site, batch, sink);
-  if (outcome && !is_intact && copy.options.table_checks.check_values) {
-    outcome = copy.options.table_checks.check_values(source_site);
-    copy.source_check.are_values_checked = copy.source_check.is_redo_checked = outcome.has_value();
-    if (outcome) outcome = co_await transfer_ranges(copy.context, source_site, unchecked_ranges, write_bytes);
-  }
-  if (!outcome) co_return outcome;
-  progress.copied_segment_size += get_total_size(unchecked_ranges);
-  std::erase_if(unchecked_ranges, [&](const StreamRange& range) {
-    return segments.remaining_ranges.empty() ||
-           ValuePosition{range.stream, range.end} <= segments.checker.get_unchecked_start();
-  });
-  progress.copied_segment_size -= get_total_size(unchecked_ranges);
-  progress.next_position = {batch.back().stream, batch.back().end};
-  if (!unchecked_ranges.empty())
-    progress.next_position = {unchecked_ranges[0].stream, unchecked_ranges[0].start};
-  co_return Result<>();
+Task<Result<>> resume_seed(SiteCopy& copy) {
+  const Result<StorageStatus> status = co_await copy.reader->acquire_hold(HoldScope::kRetainedRedo);
+  if (!status) co_return get_outcome(status);
+  const Result<> outcome = co_await copy.reader->select_checkpoint(copy.target.control.copy->checkpoint);
+  co_return make_recycling_retryable(outcome);
 }
 
-// Segments without a reference are copied too: a commit after the checkpoint may reference a value before it.
+// Unlike a reader's hold, that one is subject to the configured limit of the retained redo.
+bool is_held_by_coordinator(const StorageStatus& source, const Checkpoint& checkpoint) {
+  const RetentionHold* hold = source.find_hold(kSeedHoldOwner);
+  return hold != nullptr && hold->scn <= checkpoint.scn &&
+         std::ranges::equal(hold->offsets, checkpoint.starts, std::less_equal(), {}, &StreamPosition::offset);
+}
+
+struct ValueCopy {
+  uint64_t total_size = 0;  // Includes what earlier attempts copied.
+  bool is_finished = false;
+};
+
+// Returns when the values are finished, or `progress` is due to be stored.
+Task<Result<>> copy_values(SiteCopy& copy, ValueCopy& values, CopyProgress& progress) {
+  const OperatorSettings& settings = copy.context.settings;
+  const SegmentSink sink =
+      make_site_segment_sink(copy.context, copy.site, copy.target.storage.view.record.revision);
+  PendingWrites writes;
+  for (uint64_t read_size = 0;;) {
+    const bool may_read = !values.is_finished &&
+                          read_size < kSegmentProgressFactor * settings.copy_progress_page_count * kPageSize;
+    while (writes.size() >= (may_read ? settings.copy_batch_count : 1)) {
+      const Result<> outcome = co_await wait_for_oldest_write(copy.context, writes);
+      if (!outcome) co_return outcome;
+    }
+    if (!may_read) co_return Result<>();
+    const Result<ValueBatch> batch = co_await copy.reader->read_values();
+    if (!batch) co_return get_outcome(batch);
+    for (const SegmentPart& part : batch->parts) writes.push_back(sink(part.position, part.bytes));
+    read_size += batch->read_size;
+    values.is_finished = batch->is_last;
+    if (!batch->resume_position) continue;
+    progress.next_position = *batch->resume_position;
+    progress.copied_segment_size = values.total_size - batch->unread_size;
+  }
+}
+
 Task<Result<>> copy_database(SiteCopy& copy) {
-  const std::string& source_site = copy.record.configuration.primary_site;
   SiteControlState control = copy.target.control;
   CopyProgress& progress = *control.copy;
-  const auto stored_ranges = co_await list_stored_ranges(copy.context, source_site, progress.next_position,
-                                                         progress.checkpoint.starts);
-  if (!stored_ranges) co_return get_outcome(stored_ranges);
-  SegmentCopy segments{*stored_ranges};
-  const uint64_t total_size =
-      progress.page_limit.value * kPageSize + progress.copied_segment_size + get_total_size(*stored_ranges);
+  const Result<uint64_t> value_size = co_await open_values(copy, progress);
+  if (!value_size) co_return get_outcome(value_size);
+  ValueCopy values{progress.copied_segment_size + *value_size,
+                   *value_size == 0 || is_mutation_enabled(Mutation::kSeedWithoutSegments)};
+  const uint64_t total_size = progress.page_limit.value * kPageSize + values.total_size;
   for (TimePoint check_time = copy.context.loop.get_time();;) {
     if (const TimePoint now = copy.context.loop.get_time(); now - check_time >= kSourceCheckInterval) {
       check_time = now;
-      const Result<SiteStatus> source = co_await fetch_valid_source(copy, progress);
+      const Result<SiteStatus> source = co_await fetch_valid_source(copy);
       if (!source) co_return get_outcome(source);
+      if (is_held_by_coordinator(source->storage, progress.checkpoint)) copy.reader->release_hold();
     }
     if (copy.options.on_progress)
       copy.options.on_progress(progress.next_page_id.value * kPageSize + progress.copied_segment_size,
@@ -234,14 +197,16 @@ Task<Result<>> copy_database(SiteCopy& copy) {
     Result<> outcome;
     if (progress.next_page_id < progress.page_limit) {
       const Result<std::vector<PageId>> page_ids =
-          co_await list_stored_pages(copy.context, source_site, progress.next_page_id, progress.page_limit);
+          co_await copy.reader->list_pages(progress.next_page_id, progress.page_limit);
       if (!page_ids) co_return get_outcome(page_ids);
       outcome = co_await copy_pages(copy, *page_ids);
-    } else if (!segments.remaining_ranges.empty() && !is_mutation_enabled(Mutation::kSeedWithoutSegments)) {
-      outcome = co_await copy_segment_batch(copy, segments, progress);
+    } else if (!values.is_finished) {
+      outcome = co_await copy_values(copy, values, progress);
     } else {
       co_return co_await complete_page_copy(copy, progress);
     }
+    progress.checkpoint.page_scn_limit =
+        std::max(progress.checkpoint.page_scn_limit, copy.reader->get_consistent_scn());
     if (outcome) outcome = co_await update_target(copy, SiteRole::kEmpty, copy.record.configuration, control);
     if (!outcome) co_return make_retryable(outcome);
   }
@@ -266,11 +231,17 @@ Task<Result<>> attempt_seed(SiteCopy& copy) {
   }
   Result<> outcome = co_await check_void_export(copy);
   if (!outcome) co_return outcome;
-  if (!copy.source_check.is_redo_checked) {
-    outcome = co_await check_source(copy);
+  if (!copy.reader->is_database_verified() || !copy.is_source_redo_verified) {
+    outcome = co_await verify_source(copy);
     // The check can take long enough for the target to become the primary.
     if (outcome) outcome = co_await fetch_sites(copy);
-    if (!outcome) co_return explain_source_damage(copy, outcome);
+    if (!outcome) co_return explain_source_corruption(copy, outcome);
+    co_return co_await attempt_seed(copy);
+  }
+  if (is_comparison_due(copy)) {
+    outcome = compare_with_source(copy);
+    if (outcome) outcome = co_await fetch_sites(copy);
+    if (!outcome) co_return outcome;
     co_return co_await attempt_seed(copy);
   }
   const std::optional<CopyProgress>& stored = target.control.copy;
@@ -278,10 +249,11 @@ Task<Result<>> attempt_seed(SiteCopy& copy) {
   const bool can_resume = stored && !stored->is_rewind && target.is_in_epoch_of(copy.record) &&
                           stored->source_start_id == copy.source.storage.view.storage_start_id &&
                           is_redo_retained(copy.source, stored->checkpoint) &&
-                          (copy.has_begun_seed || copy.source_check.skipped_pages.page_ids.empty());
+                          (copy.has_begun_seed || !copy.reader->has_skipped_pages());
   if (is_target_open(copy) && !target.is_in_epoch_of(copy.record) && !copy.context.settings.is_dry_run)
     outcome = co_await close_target(copy);
-  if (outcome) outcome = export_before_seed(copy);
+  if (outcome) outcome = co_await export_before_seed(copy);
+  if (outcome && can_resume && !stored->are_pages_copied) outcome = co_await resume_seed(copy);
   if (!outcome) co_return outcome;
   if (copy.context.settings.is_dry_run) {
     const CopyProgress progress = can_resume ? *stored : make_seed_progress(copy.source.storage);

@@ -1,6 +1,6 @@
 #pragma once
 
-// Copies the bytes of streams, which hold the values that rows reference, from a storage service.
+// Writes the bytes of streams, which hold the values that rows reference, to a storage service.
 
 #include "cluster/operator/operator_context.h"
 #include "common/redo/value_reference.h"
@@ -14,17 +14,5 @@ using SegmentSink = std::function<Future<Result<EmptyResponse>>(ValuePosition, S
                                                  uint64_t record_revision);
 
 [[nodiscard]] uint64_t get_total_size(std::span<const StreamRange> ranges);
-// Removes the first elements of `ranges`, about `max_size` bytes, and returns them.
-std::span<const StreamRange> take_ranges(std::span<const StreamRange>& ranges, uint64_t max_size);
-
-// What `site` stores from `start` on and before each stream's element of `ends`, in ascending ranges that
-// each fit one request.
-Task<Result<std::vector<StreamRange>>> list_stored_ranges(OperatorContext& context, const std::string& site,
-                                                          ValuePosition start,
-                                                          std::vector<StreamPosition> ends);
-
-// Skips a range that the source has deleted. No row references it from the source's deletion SCN on.
-Task<Result<>> transfer_ranges(OperatorContext& context, const std::string& source_site,
-                               std::span<const StreamRange> ranges, const SegmentSink& sink);
 
 }  // namespace redoguard

@@ -19,6 +19,8 @@ Task<Result<std::string>> repeat_attempt(OperatorContext& context, std::string s
     const Error error = outcome.error();
     outcome = co_await context.wait_before_retry(error);
   }
+  // Releases the hold, because the wait for the standby may take long.
+  copy.reader.reset();
   if (outcome && (context.settings.is_dry_run || copy.options.is_automatic)) co_return copy.summary;
   if (outcome && copy.options.has_export_file && !copy.has_exported) {
     copy.summary += fmt::format(

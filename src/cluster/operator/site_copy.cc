@@ -1,11 +1,7 @@
 #include "cluster/operator/site_copy.h"
 
-#include "cluster/control/epoch_history.h"
-#include "cluster/control/messages.h"
 #include "cluster/control/record_order.h"
-#include "cluster/operator/page_transfer.h"
 #include "cluster/operator/pending_writes.h"
-#include "common/protocol/damage_prefixes.h"
 
 namespace redoguard {
 namespace {
@@ -16,13 +12,6 @@ bool has_unresolved_fork(const ClusterRecord& record, const SiteStatuses& status
     return !status.is_empty() && !status.is_foreign_to(record) &&
            compare_records(*status.control.newest_record, record) == RecordOrder::kForked;
   });
-}
-
-PageTransfer make_page_transfer(const SiteCopy& copy, bool is_rewind) {
-  const ClusterConfiguration& configuration = copy.record.configuration;
-  return {configuration.primary_site, configuration.database_id, !is_rewind, {}, [&copy](PageId page_id) {
-            return copy.source_check.skipped_pages.page_ids.contains(page_id);
-          }};
 }
 
 BeginCopy make_begin_request(const SiteCopy& copy, const ClusterConfiguration& configuration,
@@ -59,6 +48,11 @@ Result<> make_retryable(Result<> outcome) {
   return outcome;
 }
 
+void open_source(SiteCopy& copy) {
+  copy.reader = std::make_unique<CheckpointReader>(copy.context, copy.record.configuration.primary_site,
+                                                   copy.source.storage, copy.options.table_checks);
+}
+
 Task<Result<>> fetch_sites(SiteCopy& copy) {
   Result<ClusterState> state = co_await copy.context.fetch_state();
   if (!state) co_return tl::unexpected(state.error());
@@ -89,8 +83,7 @@ Task<Result<>> fetch_sites(SiteCopy& copy) {
   }
   copy.source = *source;
   copy.target = *target;
-  if (copy.source_check.storage_start_id != source->storage.view.storage_start_id)
-    copy.source_check = {source->storage.view.storage_start_id};
+  if (!copy.reader || !copy.reader->is_open_on(source->storage)) open_source(copy);
   co_await copy.context.clients.fetch_apply_failure(copy.site, copy.target,
                                                     copy.context.settings.status_timeout);
   co_return Result<>();
@@ -107,19 +100,21 @@ Task<Result<>> update_target(SiteCopy& copy, SiteRole role, const ClusterConfigu
 
 Task<Result<>> reset_target(SiteCopy& copy, const SiteControlState& control, const Checkpoint& checkpoint) {
   BeginCopy request = make_begin_request(copy, copy.record.configuration, control);
-  request.reset = {.checkpoint = checkpoint, .discards_pages = !control.copy->is_rewind};
+  request.reset = {.checkpoint = checkpoint,
+                   .discards_pages = !control.copy->is_rewind,
+                   .unchecked_pages_id = copy.source.storage.unchecked_pages_id};
   co_return co_await send_begin_request(copy, request);
 }
 
 Task<Result<>> copy_first_page(SiteCopy& copy, const SiteControlState& control, PageId page_id) {
   BeginCopy request = make_begin_request(copy, copy.target.get_configuration(), control);
-  const PageTransfer transfer = make_page_transfer(copy, true);
+  const PageReadOptions options;
   const std::vector<PageId> page_ids(1, page_id);
   const PageSink sink = [&](PageImages images) {
     request.write = make_page_write(std::move(images), {}, true);
     return make_finished_write();
   };
-  const Result<> outcome = co_await transfer_pages(copy.context, transfer, page_ids, sink);
+  const Result<> outcome = co_await copy.reader->read_pages(page_ids, options, sink);
   if (!outcome) co_return outcome;
   co_return co_await send_begin_request(copy, request);
 }
@@ -134,35 +129,7 @@ Task<Result<>> close_target(SiteCopy& copy) {
   co_return co_await update_target(copy, SiteRole::kClosed, configuration, control);
 }
 
-bool is_export_due(const SiteCopy& copy) {
-  const SiteControlState& control = copy.target.control;
-  if (control.exported_epoch_id != copy.record.get_epoch_id()) return true;
-  return copy.options.export_transactions && !copy.has_exported && control.export_file.empty() &&
-         (copy.target.get_role() == SiteRole::kClosed || control.copy);
-}
-
-Task<Result<>> check_void_export(const SiteCopy& copy) {
-  if (!copy.options.export_transactions ||
-      list_cuts_with_void_redo(copy.record, copy.site, copy.target).empty())
-    co_return Result<>();
-  const auto response = copy.context.clients.send_request(
-      copy.site, {}, Service::kProcess, GetVoidExportStatus{}, copy.context.get_request_timeout());
-  const Result<VoidExportStatus> status = co_await response;
-  if (!status || status->epoch_id == copy.target.control.epoch_ids.back()) co_return get_outcome(status);
-  co_return make_error(
-      ErrorCode::kUnavailable,
-      "site {0} has not exported the transactions that its promotion dropped; see `redoguard status`, "
-      "or give them up with `redoguard seed {0} --discard-data --no-export`",
-      copy.site);
-}
-
-Result<> check_source_mismatch(const SiteCopy& copy) {
-  const std::string& damage = copy.source.storage.damage;
-  if (damage.starts_with(kPageMismatchDamage)) return make_error(ErrorCode::kCorruption, "{}", damage);
-  return {};
-}
-
-Result<> explain_source_damage(const SiteCopy& copy, Result<> outcome) {
+Result<> explain_source_corruption(const SiteCopy& copy, Result<> outcome) {
   if (outcome || outcome.error().code != ErrorCode::kCorruption) return outcome;
   return make_error(
       ErrorCode::kCorruption,
@@ -171,59 +138,25 @@ Result<> explain_source_damage(const SiteCopy& copy, Result<> outcome) {
       copy.site, outcome.error().message);
 }
 
-Result<ExportReport> export_from_target(SiteCopy& copy, const std::optional<EpochCut>& limit) {
-  if (!copy.options.export_transactions) return {};
-  Result<ExportReport> report = copy.options.export_transactions(
-      {limit, copy.record.configuration.epoch, copy.target.storage.view.record.revision, false,
-       copy.target.control.exported_epoch_id == copy.record.get_epoch_id(), copy.record.get_epoch_id()});
-  if (!report) return report;
-  copy.summary = report->summary + "\n";
-  copy.has_exported = true;
-  copy.context.restart_timeout();
-  return report;
-}
-
-Result<> download_from_target(SiteCopy& copy) {
-  const std::string& stored_file = copy.target.control.export_file;
-  if (!copy.options.download_export || stored_file.empty() || copy.has_exported) return {};
-  // The file can be that of an earlier failover.
-  if (!copy.target.is_in_epoch_of(copy.record) &&
-      copy.target.control.exported_epoch_id != copy.record.get_epoch_id())
-    return {};
-  return copy.options.download_export(stored_file).map([&](const std::string& summary) {
-    copy.summary = summary + "\n";
-    copy.has_exported = true;
-    copy.context.restart_timeout();
-  });
-}
-
 Task<Result<>> copy_pages(const SiteCopy& copy, const std::vector<PageId>& page_ids) {
   const bool is_rewind = copy.target.control.copy->is_rewind;
-  const PageTransfer transfer = make_page_transfer(copy, is_rewind);
+  const PageReadOptions options{.omits_holes = !is_rewind};
   const PageSink sink =
       make_site_page_sink(copy.context, copy.site, {copy.target.storage.view.record.revision}, is_rewind);
-  Result<> outcome = co_await transfer_pages(copy.context, transfer, page_ids, sink);
+  Result<> outcome = co_await copy.reader->read_pages(page_ids, options, sink);
   // The next attempt repeats a lost write, whose page would otherwise need a seed.
   if (outcome && is_rewind)
-    outcome = co_await check_transferred_pages(copy.context, copy.site, transfer.database_id, page_ids);
+    outcome = co_await check_transferred_pages(copy.context, copy.site, copy.record.configuration.database_id,
+                                               page_ids);
   co_return make_retryable(outcome);
 }
 
-Task<Result<SiteStatus>> fetch_valid_source(const SiteCopy& copy, const CopyProgress& progress) {
-  Result<SiteStatus> source = co_await copy.context.clients.fetch_site_status(
-      copy.record.configuration.primary_site, copy.context.get_request_timeout());
-  if (!source) co_return tl::unexpected(source.error());
-  if (!source->is_open_primary_of(copy.record) ||
-      source->storage.view.storage_start_id != progress.source_start_id) {
-    co_return make_error(ErrorCode::kUnavailable, "the primary changed or restarted during the copy");
-  }
-  // The primary may not have known of the copy yet, so the next attempt can succeed.
-  if (source->storage.page_deletion_scn > progress.checkpoint.scn) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "the primary deleted pages during the copy: page_deletion_scn={}",
-                         source->storage.page_deletion_scn);
-  }
-  if (!is_redo_retained(*source, progress.checkpoint)) {
+Task<Result<SiteStatus>> fetch_valid_source(const SiteCopy& copy) {
+  Result<StorageStatus> storage = co_await copy.reader->confirm_source();
+  Result<SiteStatus> source = decode_site_status(std::move(storage));
+  if (source && !source->is_open_primary_of(copy.record))
+    co_return make_error(ErrorCode::kUnavailable, "the primary changed during the copy");
+  if (!source && source.error().code == ErrorCode::kNotFound) {
     co_return make_error(
         ErrorCode::kLimitExceeded,
         "the primary recycled redo that site {} needs during the copy; free disk space, raise redo_retention "
@@ -235,12 +168,12 @@ Task<Result<SiteStatus>> fetch_valid_source(const SiteCopy& copy, const CopyProg
 
 // Stores that the target's pages belong to the source's history, which must not have changed during the copy.
 Task<Result<>> complete_page_copy(SiteCopy& copy, CopyProgress progress) {
-  const Result<SiteStatus> source = co_await fetch_valid_source(copy, progress);
+  const Result<SiteStatus> source = co_await fetch_valid_source(copy);
   if (!source) co_return get_outcome(source);
   progress.checkpoint.page_scn_limit =
       std::max(progress.checkpoint.page_scn_limit, source->storage.checkpoint.page_scn_limit);
   progress.checkpoint.page_scn_limit =
-      std::max(progress.checkpoint.page_scn_limit, copy.source_check.skipped_pages.unused_scn);
+      std::max(progress.checkpoint.page_scn_limit, copy.reader->get_consistent_scn());
   if (!progress.is_rewind) progress.deletion_scn = source->storage.deletion_scn;
   progress.are_pages_copied = true;
   const SiteControlState control{copy.record, copy.record.get_epoch_ids(), 0, 0, std::move(progress)};
@@ -252,7 +185,7 @@ Task<Result<>> complete_page_copy(SiteCopy& copy, CopyProgress progress) {
 Task<Result<>> open_standby(SiteCopy& copy) {
   SiteControlState control = copy.target.control;
   const ResetStreams request{copy.target.storage.view.record.revision, control.copy->checkpoint, false,
-                             control.copy->deletion_scn};
+                             control.copy->deletion_scn, copy.source.storage.unchecked_pages_id};
   const auto response = co_await copy.context.clients.send_storage_request(
       copy.site, request, copy.context.get_request_timeout());
   if (!response) co_return make_retryable(get_outcome(response));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/operator/source_check.h"
+#include "cluster/operator/checkpoint_reader.h"
 
 namespace redoguard {
 
@@ -38,15 +38,10 @@ struct CopyOptions {
   bool is_automatic = false;
   TableChecks table_checks;
   bool has_export_file = false;  // The operator named a file, so the summary must say if it was not written.
-};
-
-// What has been verified on one storage process of the source.
-struct SourceCheck {
-  uint64_t storage_start_id = 0;
-  bool are_pages_checked = false;
-  bool are_values_checked = false;
-  bool is_redo_checked = false;
-  SkippedPages skipped_pages;
+  // Describes a change up to `limit` that the target holds and a page of `primary_site` lacks, or returns an
+  // empty string. It may block the loop. Without it, only the target's applier finds such a change.
+  std::function<Result<std::string>(const std::string& primary_site, const std::optional<EpochCut>& limit)>
+      find_lost_commit;
 };
 
 // The state of one seed or rejoin across its attempts. The functions below are the steps that both use.
@@ -60,12 +55,19 @@ struct SiteCopy {
   std::string summary;
   bool has_begun_seed = false;  // The target was empty during this command.
   bool has_exported = false;
-  SourceCheck source_check;
+  uint64_t exported_epoch_id =
+      0;  // Of this command's last export, which a seed records as it erases the target.
+  uint64_t compared_start_id = 0;  // Of the source's storage process that `lost_commit` describes.
+  std::string lost_commit;
+  std::unique_ptr<CheckpointReader> reader;  // Of the primary.
+  bool is_source_redo_verified = false;
 };
 
 [[nodiscard]] bool is_redo_retained(const SiteStatus& source, const Checkpoint& checkpoint);
 [[nodiscard]] Result<> make_retryable(Result<> outcome);
-// Sets `record`, `source` and `target`. Refuses the primary, and a site with another database.
+// Replaces `reader` with one that has verified and holds nothing.
+void open_source(SiteCopy& copy);
+// Sets `record`, `source`, `reader` and `target`. Refuses the primary, and a site with another database.
 Task<Result<>> fetch_sites(SiteCopy& copy);
 Task<Result<>> update_target(SiteCopy& copy, SiteRole role, const ClusterConfiguration& configuration,
                              const SiteControlState& control);
@@ -77,21 +79,12 @@ Task<Result<>> copy_first_page(SiteCopy& copy, const SiteControlState& control, 
 [[nodiscard]] bool is_target_open(const SiteCopy& copy);
 // Makes the redo of a target outside the current epoch final, which an export requires.
 Task<Result<>> close_target(SiteCopy& copy);
-// Whether a target outside the current epoch has transactions that this command has yet to export. The file
-// of an earlier command may be gone, so its export counts only once the site may be removing them.
-[[nodiscard]] bool is_export_due(const SiteCopy& copy);
-// Fails with kUnavailable until the target's storage has exported what its own forced promotions voided.
-Task<Result<>> check_void_export(const SiteCopy& copy);
 // Adds to a failed check of the source what the operator can do.
-[[nodiscard]] Result<> explain_source_damage(const SiteCopy& copy, Result<> outcome);
-[[nodiscard]] Result<ExportReport> export_from_target(SiteCopy& copy, const std::optional<EpochCut>& limit);
-[[nodiscard]] Result<> download_from_target(SiteCopy& copy);
+[[nodiscard]] Result<> explain_source_corruption(const SiteCopy& copy, Result<> outcome);
 Task<Result<>> copy_pages(const SiteCopy& copy, const std::vector<PageId>& page_ids);
-// Returns the source's status. Fails if it has restarted, or no longer holds what the copy needs.
-Task<Result<SiteStatus>> fetch_valid_source(const SiteCopy& copy, const CopyProgress& progress);
+// Returns the source's status. Fails unless it is the primary and can deliver the selected checkpoint.
+Task<Result<SiteStatus>> fetch_valid_source(const SiteCopy& copy);
 Task<Result<>> complete_page_copy(SiteCopy& copy, CopyProgress progress);
 Task<Result<>> open_standby(SiteCopy& copy);
-// kCorruption if the applier of the source has met an outdated page, which its storage serves as valid.
-[[nodiscard]] Result<> check_source_mismatch(const SiteCopy& copy);
 
 }  // namespace redoguard

@@ -28,92 +28,56 @@ std::vector<ClusterRecord> ClusterState::list_unknown_records(const ClusterRecor
   return records;
 }
 
+// The concurrent requests of one round.
+class StatusCollector::RequestGroup {
+ public:
+  RequestGroup(RpcPool& clients, StatusRounds& rounds) : clients_(clients), rounds_(rounds) {}
+
+  template <typename Request>
+  void send_request(const Address& address,
+                    std::function<void(Result<typename Request::Response>)> on_result) {
+    clients_.get_client(address).send_request(
+        Request{}, rounds_.get_timeout(),
+        [this, on_result = std::move(on_result), completion = completions_.emplace_back()](auto result) {
+          rounds_.record_result(result);
+          on_result(std::move(result));
+          completion.set_value(true);
+        });
+  }
+
+  template <typename Request>
+  void send_to_instances(const SiteTopology& site, Service service,
+                         const std::function<void(InstanceId, typename Request::Response)>& on_response) {
+    for (InstanceId instance{1}; instance.value <= site.instance_count; ++instance.value) {
+      send_request<Request>({site.name, instance, service}, [on_response, instance](auto response) {
+        if (response) on_response(instance, std::move(*response));
+      });
+    }
+  }
+
+  Task<> wait_for_results() {
+    for (const Future<bool>& completion : completions_) co_await completion;
+  }
+
+ private:
+  RpcPool& clients_;
+  StatusRounds& rounds_;
+  std::vector<Future<bool>> completions_;
+};
+
 StatusCollector::StatusCollector(EventLoop& loop, std::vector<SiteTopology> sites,
-                                 const ConfigurationStoreFactory& create_store, Duration timeout)
-    : loop_(loop), sites_(std::move(sites)), timeout_(timeout), store_(create_store(loop)), clients_(loop) {}
+                                 const ConfigurationStoreFactory& create_store, Duration timeout,
+                                 Duration max_timeout)
+    : loop_(loop),
+      sites_(std::move(sites)),
+      timeout_(timeout),
+      max_timeout_(max_timeout),
+      adapted_timeout_(timeout),
+      store_(create_store(loop)),
+      clients_(loop) {}
 
 void StatusCollector::collect_status(std::function<void(ClusterStatus)> callback) {
   tasks_.start_task(run_collection(std::move(callback)));
-}
-
-Task<ClusterState> StatusCollector::fetch_state() {
-  return fetch_timed_state(std::make_shared<ResponsesPointer::element_type>());
-}
-
-Task<ClusterState> StatusCollector::fetch_timed_state(ResponsesPointer responses) {
-  const auto store_request = start_store_transaction(*store_, {{}, {}, {kRecordKey}}, timeout_);
-  std::vector<Future<Result<SiteStatus>>> site_requests(sites_.size());
-  for (size_t index = 0; index < sites_.size(); ++index) {
-    const auto on_response = [this, responses, index, future = site_requests[index]](auto storage) {
-      (*responses)[sites_[index].name].storage_time = loop_.get_wall_time();
-      future.set_value(decode_site_status(std::move(storage)));
-    };
-    clients_.get_client({sites_[index].name, {}, Service::kStorage})
-        .send_request(GetStorageStatus{}, timeout_, on_response);
-  }
-
-  ClusterState state;
-  const Result<StoreResponse> stored = co_await store_request;
-  state.has_store_majority = stored.has_value();
-  if (stored) {
-    Result<ClusterRecord> record = decode_cluster_record(stored->values.front().value);
-    if (record) state.stored_record = std::move(*record);
-  }
-  for (size_t index = 0; index < sites_.size(); ++index) {
-    const auto& request = site_requests[index];
-    Result<SiteStatus> status = co_await request;
-    if (status) state.statuses.emplace(sites_[index].name, std::move(*status));
-  }
-  state.record = select_current_record(state.stored_record, state.statuses);
-  co_return state;
-}
-
-template <typename Request>
-void StatusCollector::request_from_instances(
-    const SiteTopology& site, Service service, std::vector<Future<bool>>& completions,
-    std::function<void(InstanceId, typename Request::Response)> on_response) {
-  for (uint32_t instance = 1; instance <= site.instance_count; ++instance) {
-    const auto on_result = [on_response, instance, completion = completions.emplace_back()](auto response) {
-      if (response) on_response({instance}, std::move(*response));
-      completion.set_value(true);
-    };
-    clients_.get_client({site.name, {instance}, service}).send_request(Request{}, timeout_, on_result);
-  }
-}
-
-void StatusCollector::request_descriptions(const SiteTopology& site, std::vector<Future<bool>>& completions,
-                                           const std::shared_ptr<ProcessDescriptions>& processes) {
-  for (uint32_t instance = 0; instance <= site.instance_count; ++instance) {
-    const std::string name = site.name + "." + (instance == 0 ? "storage" : std::to_string(instance));
-    const auto on_result = [processes, name, completion = completions.emplace_back()](auto response) {
-      if (response) (*processes)[name] = std::move(*response);
-      completion.set_value(true);
-    };
-    clients_.get_client({site.name, {instance}, Service::kProcess})
-        .send_request(GetProcessDescription{}, timeout_, on_result);
-  }
-}
-
-void StatusCollector::request_rejoin_status(const SiteTopology& site, Future<bool> completion,
-                                            SiteResponses* responses) {
-  const auto on_result = [responses,
-                          completion = std::move(completion)](const Result<RejoinStatus>& response) {
-    if (response) responses->rejoin_failure = response->failure;
-    completion.set_value(true);
-  };
-  clients_.get_client({site.name, {}, Service::kProcess})
-      .send_request(GetRejoinStatus{}, timeout_, on_result);
-}
-
-// Apply keeps changes in memory for a long time, so its lag does not show that the data files hang.
-void StatusCollector::probe_data_files(const SiteTopology& site, Future<bool> completion,
-                                       SiteResponses* responses) {
-  const auto on_result = [responses,
-                          completion = std::move(completion)](const Result<EmptyResponse>& response) {
-    responses->has_page_read_failed = !response;
-    completion.set_value(true);
-  };
-  clients_.get_client({site.name, {}, Service::kStorage}).send_request(ProbeDataFiles{}, timeout_, on_result);
 }
 
 Task<> StatusCollector::run_collection(std::function<void(ClusterStatus)> callback) {
@@ -121,39 +85,95 @@ Task<> StatusCollector::run_collection(std::function<void(ClusterStatus)> callba
   callback(std::move(status));
 }
 
-Task<ClusterStatus> StatusCollector::fetch_status() {
-  const auto responses = std::make_shared<ResponsesPointer::element_type>();
-  const auto processes = std::make_shared<ProcessDescriptions>();
-  const auto member_probe = start_member_probe(*store_, timeout_);
-  std::vector<Future<bool>> completions;
-  for (const SiteTopology& site : sites_) {
-    SiteResponses* own = &(*responses)[site.name];
-    request_from_instances<GetAgentStatus>(site, Service::kAgent, completions, [own](auto id, auto status) {
-      own->agents[id] = std::move(status);
-    });
-    request_from_instances<GetLinkReport>(site, Service::kAgent, completions, [own](auto id, auto report) {
-      own->links[id] = std::move(report);
-    });
-    request_from_instances<GetWriterStatus>(site, Service::kLog, completions, [own](auto id, auto status) {
-      own->writers[id] = std::move(status);
-    });
-    request_from_instances<GetReceiverStatus>(
-        site, Service::kReceiver, completions,
-        [own](auto id, auto status) { own->receivers[id] = std::move(status); });
-    request_from_instances<GetApplierStatus>(site, Service::kApplier, completions,
-                                             [this, own](auto id, auto status) {
-                                               own->appliers[id] = std::move(status);
-                                               own->applier_time = loop_.get_wall_time();
-                                             });
-    request_descriptions(site, completions, processes);
-    request_rejoin_status(site, completions.emplace_back(), own);
-    probe_data_files(site, completions.emplace_back(), own);
+bool StatusCollector::start_next_round(StatusRounds& rounds) {
+  adapted_timeout_ = std::max(adapted_timeout_, rounds.get_timeout());
+  return rounds.start_next_round();
+}
+
+Task<ClusterState> StatusCollector::fetch_state() {
+  StatusRounds rounds(loop_, timeout_, max_timeout_);
+  while (true) {
+    ClusterResponses responses;
+    ClusterState state = co_await fetch_state_once(rounds, responses);
+    if (!start_next_round(rounds)) co_return state;
   }
-  ClusterState state = co_await fetch_timed_state(responses);
-  for (const Future<bool>& completion : completions) co_await completion;
+}
+
+Task<ClusterStatus> StatusCollector::fetch_status() {
+  StatusRounds rounds(loop_, timeout_, max_timeout_);
+  while (true) {
+    ClusterStatus status = co_await fetch_status_once(rounds);
+    if (!start_next_round(rounds)) co_return status;
+  }
+}
+
+Task<ClusterState> StatusCollector::fetch_state_once(StatusRounds& rounds, ClusterResponses& responses) {
+  const auto store_request = start_store_transaction(*store_, {{}, {}, {kRecordKey}}, rounds.get_timeout());
+  ClusterState state;
+  RequestGroup requests(clients_, rounds);
+  for (const SiteTopology& site : sites_) {
+    requests.send_request<GetStorageStatus>(
+        {site.name, {}, Service::kStorage}, [&, name = site.name](auto storage) {
+          responses[name].storage_time = loop_.get_wall_time();
+          Result<SiteStatus> status = decode_site_status(std::move(storage));
+          if (status) state.statuses.emplace(name, std::move(*status));
+        });
+  }
+
+  const Result<StoreResponse> stored = co_await store_request;
+  if (stored) rounds.record_store_response();
+  state.has_store_majority = stored.has_value();
+  if (stored) {
+    Result<ClusterRecord> record = decode_cluster_record(stored->values.front().value);
+    if (record) state.stored_record = std::move(*record);
+  }
+  co_await requests.wait_for_results();
+  state.record = select_current_record(state.stored_record, state.statuses);
+  co_return state;
+}
+
+void StatusCollector::request_site_status(const SiteTopology& site, RequestGroup& requests,
+                                          SiteResponses& responses, ProcessDescriptions& processes) {
+  requests.send_to_instances<GetAgentStatus>(
+      site, Service::kAgent, [&](auto id, auto status) { responses.agents[id] = std::move(status); });
+  requests.send_to_instances<GetLinkReport>(
+      site, Service::kAgent, [&](auto id, auto report) { responses.links[id] = std::move(report); });
+  requests.send_to_instances<GetWriterStatus>(
+      site, Service::kLog, [&](auto id, auto status) { responses.writers[id] = std::move(status); });
+  requests.send_to_instances<GetReceiverStatus>(
+      site, Service::kReceiver, [&](auto id, auto status) { responses.receivers[id] = std::move(status); });
+  requests.send_to_instances<GetApplierStatus>(site, Service::kApplier, [&](auto id, auto status) {
+    responses.appliers[id] = std::move(status);
+    responses.applier_time = loop_.get_wall_time();
+  });
+  for (uint32_t instance = 0; instance <= site.instance_count; ++instance) {
+    const std::string name = site.name + "." + (instance == 0 ? "storage" : std::to_string(instance));
+    requests.send_request<GetProcessDescription>({site.name, {instance}, Service::kProcess},
+                                                 [&processes, name](auto response) {
+                                                   if (response) processes[name] = std::move(*response);
+                                                 });
+  }
+  requests.send_request<GetRejoinStatus>({site.name, {}, Service::kProcess}, [&](const auto& response) {
+    if (response) responses.rejoin_failure = response->failure;
+  });
+  // Apply keeps changes in memory for a long time, so its lag does not show that the data files hang.
+  requests.send_request<ProbeDataFiles>({site.name, {}, Service::kStorage}, [&](const auto& response) {
+    responses.has_page_read_failed = !response;
+  });
+}
+
+Task<ClusterStatus> StatusCollector::fetch_status_once(StatusRounds& rounds) {
+  ClusterResponses responses;
+  ProcessDescriptions processes;
+  const auto member_probe = start_member_probe(*store_, rounds.get_timeout());
+  RequestGroup requests(clients_, rounds);
+  for (const SiteTopology& site : sites_)
+    request_site_status(site, requests, responses[site.name], processes);
+  ClusterState state = co_await fetch_state_once(rounds, responses);
+  co_await requests.wait_for_results();
   state.store_members = co_await member_probe;
-  ClusterStatus status = summarize_cluster(sites_, std::move(state), *responses);
-  status.processes = std::move(*processes);
+  ClusterStatus status = summarize_cluster(sites_, std::move(state), responses);
+  status.processes = std::move(processes);
   status.backups = summarize_backups(status.state, loop_.get_wall_time());
   co_return status;
 }

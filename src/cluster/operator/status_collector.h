@@ -6,6 +6,7 @@
 #include "cluster/control/link_reporter.h"
 #include "cluster/control/messages.h"
 #include "cluster/control/requests.h"
+#include "cluster/operator/status_rounds.h"
 #include "common/protocol/applier_messages.h"
 #include "common/protocol/process_messages.h"
 #include "common/protocol/status_messages.h"
@@ -50,6 +51,7 @@ struct SiteReport {
   std::optional<Duration> apply_lag;           // The age of the published commit point.
   std::optional<StreamIndex> limiting_stream;  // The stream that holds back the merge.
   std::vector<StreamReport> streams;
+  uint32_t instance_count = 0;  // In the configuration file.
 
   // For holds_all_commits and needs_seed, which are also false if the site cannot be asked.
   [[nodiscard]] std::optional<bool> get_known_value(bool value) const {
@@ -58,8 +60,8 @@ struct SiteReport {
 };
 
 struct BackupReport {
-  BackupClaim claim;  // The newest on any reachable site.
-  Duration lag{};
+  BackupProgress progress;      // The newest on any reachable site.
+  std::optional<Duration> lag;  // Empty if the archived redo is dated ahead of a clock that has read it.
   std::string gap;  // Describes a gap that is certain to arise, or that was detected in the last 24 hours.
 };
 
@@ -102,36 +104,36 @@ using ClusterResponses = std::map<std::string, SiteResponses>;  // Has every con
 // One sentence for the program version and for each setting in which `processes` differ.
 [[nodiscard]] std::vector<std::string> list_differences(const ProcessDescriptions& processes);
 
-// Asks all processes concurrently, so a result takes at most `timeout` whatever has failed. Used on one loop.
-// Destroying it drops the pending callbacks.
+// Asks all processes concurrently, so a round takes at most `timeout` whatever has failed. StatusRounds may
+// repeat it with up to `max_timeout`. Used on one loop. Destroying it drops the pending callbacks.
 class StatusCollector {
  public:
   StatusCollector(EventLoop& loop, std::vector<SiteTopology> sites,
-                  const ConfigurationStoreFactory& create_store, Duration timeout = 800ms);
+                  const ConfigurationStoreFactory& create_store, Duration timeout, Duration max_timeout = {});
 
   void collect_status(std::function<void(ClusterStatus)> callback);
   Task<ClusterStatus> fetch_status();
   // Asks only the store and the storage services.
   Task<ClusterState> fetch_state();
   [[nodiscard]] ConfigurationStore& get_store() { return *store_; }
+  // The longest timeout that a round has needed, for further requests from this machine.
+  [[nodiscard]] Duration get_adapted_timeout() const { return adapted_timeout_; }
 
  private:
-  using ResponsesPointer = std::shared_ptr<ClusterResponses>;
+  class RequestGroup;
 
-  Task<ClusterState> fetch_timed_state(ResponsesPointer responses);
+  [[nodiscard]] bool start_next_round(StatusRounds& rounds);
+  Task<ClusterState> fetch_state_once(StatusRounds& rounds, ClusterResponses& responses);
+  Task<ClusterStatus> fetch_status_once(StatusRounds& rounds);
   Task<> run_collection(std::function<void(ClusterStatus)> callback);
-  void request_descriptions(const SiteTopology& site, std::vector<Future<bool>>& completions,
-                            const std::shared_ptr<ProcessDescriptions>& processes);
-  void request_rejoin_status(const SiteTopology& site, Future<bool> completion, SiteResponses* responses);
-  void probe_data_files(const SiteTopology& site, Future<bool> completion, SiteResponses* responses);
-  template <typename Request>
-  void request_from_instances(const SiteTopology& site, Service service,
-                              std::vector<Future<bool>>& completions,
-                              std::function<void(InstanceId, typename Request::Response)> on_response);
+  void request_site_status(const SiteTopology& site, RequestGroup& requests, SiteResponses& responses,
+                           ProcessDescriptions& processes);
 
   EventLoop& loop_;
   std::vector<SiteTopology> sites_;
   Duration timeout_;
+  Duration max_timeout_;
+  Duration adapted_timeout_;
   std::unique_ptr<ConfigurationStore> store_;
   RpcPool clients_;
   TaskScope tasks_;

@@ -140,7 +140,7 @@ Readiness assess_standby_candidate(const ClusterStatus& cluster, const SiteRepor
   } else if (candidate.needs_seed || has_redo_gap(target_status, *status)) {
     readiness.add_failure(fmt::format("site {} would need a seed", candidate.name));
   } else if (const Duration lag = get_transport_lag(target_status, *status); lag > kMaxTakeoverLag) {
-    readiness.add_failure(fmt::format("site {} is {} ms behind", candidate.name, lag / 1ms));
+    readiness.add_failure(describe_transport_lag(candidate.name, lag));
   }
   return readiness;
 }
@@ -189,13 +189,17 @@ Readiness assess_readiness(const ClusterStatus& cluster, const std::string& site
                            const ClusterResponses& responses) {
   const ClusterState& state = cluster.state;
   const ClusterConfiguration& configuration = state.record->configuration;
+  std::vector<SiteTopology> sites;
+  sites.reserve(cluster.sites.size());
+  for (const SiteReport& report : cluster.sites) sites.push_back({report.name});
   Readiness readiness;
   if (!state.statuses.contains(site) && site == configuration.synchronous_site &&
       configuration.requires_standby()) {
     add_unreachable_site(readiness, site, responses);
     return readiness;
   }
-  if (const Result<> eligibility = check_eligibility(*state.record, site, state.statuses); !eligibility) {
+  if (const Result<> eligibility = check_all_commits_held(*state.record, sites, state.statuses, site);
+      !eligibility) {
     readiness.add_failure(eligibility.error().message);
     return readiness;
   }
@@ -224,7 +228,7 @@ Result<> check_apply_progress(const ClusterStatus& cluster, const SiteReport& si
     return make_error(ErrorCode::kUnavailable,
                       "apply on site {} cannot read pages: the data files do not answer", site.name);
   }
-  if (status == nullptr || !site.apply_lag || status->get_role() == SiteRole::kClosed) return {};
+  if (status == nullptr || !site.published_scn || status->get_role() == SiteRole::kClosed) return {};
   WallTime applicable_time = get_oldest_time(status->get_tails());
   // A standby applies only redo that the synchronous standby holds.
   if (configuration.requires_standby() && status->get_role() == SiteRole::kStandby) {
@@ -235,8 +239,10 @@ Result<> check_apply_progress(const ClusterStatus& cluster, const SiteReport& si
   }
   // Both times are of the primary's clock. Redo that arrived after the applier had answered is no backlog.
   const ApplierStatus& applier = responses.appliers.at(status->storage.view.applier.instance);
-  const Duration lag = applicable_time - applier.progress.published_time -
-                       std::max<Duration>(responses.storage_time - responses.applier_time, 0ns);
+  const Duration lag = applier.progress.published_time == WallTime{}
+                           ? applier.backlog_time
+                           : applicable_time - applier.progress.published_time -
+                                 std::max<Duration>(responses.storage_time - responses.applier_time, 0ns);
   if (lag <= kMaxTakeoverLag) return {};
   return make_error(ErrorCode::kUnavailable, "apply on site {} is {} ms behind the redo on its disk",
                     site.name, lag / 1ms);

@@ -1,17 +1,12 @@
-#include "cluster/control/loss_verdict.h"
+#include "cluster/control/failover_plan.h"
 #include "cluster/operator/status_readiness.h"
+#include "common/base/wall_time.h"
 
 namespace redoguard {
 namespace {
 
 // A standby that has acknowledged nothing for this long protects nothing.
 constexpr Duration kMaxLinkSilence = 1s;
-
-// Clocks of different machines can disagree; an age is never reported as zero or less.
-std::optional<Duration> get_age(WallTime time, WallTime now) {
-  if (time == WallTime{}) return std::nullopt;
-  return std::max<Duration>(now - time, 1us);
-}
 
 std::string get_role_name(const ClusterRecord& record, const std::string& site, const SiteStatus& status) {
   if (status.is_empty()) return "empty";
@@ -21,7 +16,7 @@ std::string get_role_name(const ClusterRecord& record, const std::string& site, 
   }
   // Every site is closed for a moment while it adopts an epoch.
   if (status.get_role() != SiteRole::kStandby && !status.is_in_epoch_of(record) &&
-      !can_follow_unaided(record, site, status)) {
+      !can_adopt_epoch(record, site, status)) {
     return "deposed";
   }
   return site == record.configuration.synchronous_site ? "synchronous" : "asynchronous";
@@ -43,13 +38,16 @@ void describe_redo(SiteReport& report, const SiteStatus& status, const SiteRespo
   const auto receiver = responses.receivers.find(view.applier.instance);
   if (receiver != responses.receivers.end()) add_reason(report, receiver->second.failure);
   const auto applier = responses.appliers.find(view.applier.instance);
+  const ApplyProgress progress =
+      applier == responses.appliers.end() ? ApplyProgress{} : applier->second.progress;
+  // The last frames are dated after their arrival, or the applier has not seen them arrive.
+  const bool has_wrong_times = progress.published_scn != Scn{} && progress.published_time == WallTime{};
   report.streams.resize(status.storage.streams.size());
   for (StreamIndex stream = 0; stream < report.streams.size(); ++stream) {
     const StreamPosition& tail = status.storage.streams[stream].tail;
     InstanceId shipper;
     // An idle stream is current for longer than the time of its last frame shows.
-    WallTime time = tail.time;
-    if (applier != responses.appliers.end()) time = std::max(time, applier->second.progress.published_time);
+    WallTime time = std::max(tail.time, progress.published_time);
     if (status.get_role() == SiteRole::kPrimary && stream < view.stream_writers.size()) {
       shipper = view.stream_writers[stream].instance;
     } else if (receiver != responses.receivers.end() && stream < receiver->second.streams.size()) {
@@ -57,12 +55,18 @@ void describe_redo(SiteReport& report, const SiteStatus& status, const SiteRespo
       time = std::max(time, receiver->second.streams[stream].leased_time);
     }
     report.streams[stream] = {shipper == InstanceId{} ? std::nullopt : std::optional(shipper), tail.scn,
-                              get_age(time, responses.storage_time)};
+                              has_wrong_times ? std::nullopt : get_age(time, responses.storage_time)};
   }
-  if (applier == responses.appliers.end()) return;
+  if (progress.published_scn == Scn{} && progress.published_time == WallTime{}) return;
 
-  report.apply_lag = get_age(applier->second.progress.published_time, responses.applier_time);
-  if (report.apply_lag) report.published_scn = applier->second.progress.published_scn;
+  report.published_scn = progress.published_scn;
+  report.apply_lag = get_age(progress.published_time, responses.applier_time);
+  if (report.apply_lag) return;
+  add_reason(
+      report,
+      fmt::format("the lag of site {} is unknown: its last redo is dated ahead of the clock of {}",
+                  report.name,
+                  has_wrong_times ? "that site, or arrived before its applier started" : "this machine"));
 }
 
 SiteReport describe_site(const ClusterState& state, const std::string& site,
@@ -79,18 +83,19 @@ SiteReport describe_site(const ClusterState& state, const std::string& site,
 
   report.role = get_role_name(record, site, *status);
   if (status->storage.view.is_disk_full) add_reason(report, fmt::format("the disk of site {} is full", site));
-  if (!status->storage.damage.empty()) {
-    add_reason(report, fmt::format("the storage of site {} is damaged: {}", site, status->storage.damage));
+  if (!status->storage.corruptions.is_empty()) {
+    add_reason(report, fmt::format("the storage of site {} is damaged: {}", site,
+                                   status->storage.corruptions.get_description()));
   }
   report.needs_seed = status->is_empty();
   if (status->has_page_that_primary_lost()) {
     add_reason(report, fmt::format("site {} holds a commit that the primary's disk lost, which a seed would "
                                    "erase; see the runbook \"Commit on an outdated page\"",
                                    site));
-  } else if (!status->storage.damage.empty() && status->get_role() == SiteRole::kStandby) {
+  } else if (!status->storage.corruptions.is_empty() && status->get_role() == SiteRole::kStandby) {
     report.needs_seed = true;
     add_reason(report, fmt::format("run `redoguard seed {}` to replace the damaged copy", site));
-  } else if (!status->storage.damage.empty() && status->is_open_primary_of(record)) {
+  } else if (!status->storage.corruptions.is_empty() && status->is_open_primary_of(record)) {
     add_reason(
         report,
         fmt::format(
@@ -137,9 +142,8 @@ void describe_loss(SiteReport& report, const std::vector<SiteTopology>& sites, c
   const PromotionEvidence evidence{
       *state.record,           sites, state.statuses, forks, {.is_store_continuous = is_store_continuous},
       state.has_store_majority};
-  // A returning standby holds every commit only after its promotion has copied some.
   report.holds_all_commits =
-      check_eligibility(*state.record, report.name, state.statuses) &&
+      check_all_commits_held(*state.record, sites, state.statuses, report.name) &&
       check_lossless_promotion(evidence, report.name, PromotionReason::kManualFailover);
   report.branch_loss = find_branch_loss(evidence, report.name);
 }
@@ -216,7 +220,7 @@ std::string describe_commit_risk(const ClusterStatus& cluster, const ClusterResp
     return check_apply_progress(cluster, primary, responses.at(site)).error().message;
   if (!primary.published_scn)
     return fmt::format("commits need pages, but the applier of site {} reports no commit point", site);
-  if (!cluster.state.statuses.at(site).storage.damage.empty())
+  if (!cluster.state.statuses.at(site).storage.corruptions.is_empty())
     return fmt::format("the storage of site {} is damaged, and commits that need the damaged data fail",
                        site);
   return {};
@@ -288,7 +292,7 @@ void add_seed_conditions(ClusterStatus& cluster) {
   const SiteStatus* primary = find_site_status(cluster.state.statuses, record.configuration.primary_site);
   if (primary == nullptr) return;
   const bool is_open = primary->is_open_primary_of(record);
-  if (is_open && primary->storage.damage.empty()) return;
+  if (is_open && primary->storage.corruptions.is_empty()) return;
   for (SiteReport& report : cluster.sites) {
     for (std::string& reason : report.reasons) {
       if (reason.find("`redoguard seed") == std::string::npos) continue;
@@ -312,7 +316,8 @@ void advise_successor(ClusterStatus& cluster, const std::vector<SiteTopology>& s
   const bool has_restarted =
       !record.promotion && !status.is_foreign_to(record) &&
       record.history.back().promotion.storage_start_id != status.storage.view.storage_start_id;
-  if (!status.is_empty() && (!has_restarted || check_primary_disk(record, state.statuses))) return;
+  if (!status.is_empty() && (!has_restarted || check_disk_current(record, primary->name, state.statuses)))
+    return;
   if (const std::optional<std::string> successor = find_newest_site(*state.record, state.statuses)) {
     add_reason(*primary, fmt::format("site {} cannot open, and no other is known to hold every commit; {}",
                                      primary->name,
@@ -366,6 +371,7 @@ ClusterStatus summarize_cluster(const std::vector<SiteTopology>& sites, ClusterS
   add_seed_conditions(cluster);
   const uint32_t stream_count = cluster.state.record->configuration.stream_count;
   for (size_t index = 0; index < sites.size(); ++index) {
+    cluster.sites[index].instance_count = sites[index].instance_count;
     for (uint32_t number = stream_count + 1; number <= sites[index].instance_count; ++number) {
       add_reason(cluster.sites[index],
                  fmt::format("instance {}.{} cannot serve: the database was created with thread_count={}",

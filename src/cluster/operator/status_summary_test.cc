@@ -141,7 +141,7 @@ TEST_F(StatusSummaryTest, ReadinessNeedsCurrentAndIntactNextStandby) {
   expect_not_ready("site c is 5800 ms behind");
   statuses_["b"].storage.streams[1].start = make_position(kCurrentScn - 1);
   expect_not_ready("seed");
-  statuses_["c"].storage.damage = "page_id=3";
+  statuses_["c"].storage.corruptions = {{{CorruptionKind::kInvalidPage, "page_id=3"}}};
   expect_not_ready("site c is damaged");
 }
 
@@ -277,7 +277,7 @@ TEST_F(StatusSummaryTest, EmptyStandbyProtectsNothing) {
 }
 
 TEST_F(StatusSummaryTest, DamagedPrimaryIsNotKnownToAcceptCommits) {
-  statuses_["a"].storage.damage = "page_id=2";
+  statuses_["a"].storage.corruptions = {{{CorruptionKind::kInvalidPage, "page_id=2"}}};
   EXPECT_EQ(get_status().accepts_commits, std::nullopt);
   EXPECT_THAT(get_status().sites[0].reasons, testing::Contains(testing::StartsWith("switch over")));
 }
@@ -285,7 +285,7 @@ TEST_F(StatusSummaryTest, DamagedPrimaryIsNotKnownToAcceptCommits) {
 TEST_F(StatusSummaryTest, AdviceToSeedNamesWhatThePrimaryLacks) {
   statuses_["c"].control = {};
   EXPECT_THAT(get_status().sites[2].reasons.front(), testing::EndsWith("`redoguard seed c`"));
-  statuses_["a"].storage.damage = "page_id=3";
+  statuses_["a"].storage.corruptions = {{{CorruptionKind::kInvalidPage, "page_id=3"}}};
   EXPECT_THAT(get_status().sites[2].reasons.front(), testing::EndsWith("once the primary is undamaged"));
   restart_storage("a");
   EXPECT_THAT(get_status().sites[2].reasons.front(), testing::EndsWith("once a primary is open"));

@@ -16,6 +16,8 @@ constexpr double kForwardingCost = 0.3;
 // A plan must save this much for each run that it moves, and move more than a few sampled ones.
 constexpr double kMinCostReduction = 0.2;
 constexpr double kMinMovedFraction = 0.03;
+// A plan that moves no runs must correct the routes of this fraction of the accesses.
+constexpr double kMinCorrectedFraction = 0.25;
 
 // Used pages per instance.
 class InstanceLoads {
@@ -88,6 +90,38 @@ double estimate_cost(const SampledWorkload& workload, const RouteTable& routes, 
   return (cost + std::max(executed.get_maximum(), originated.get_maximum())) / executed.get_total();
 }
 
+// The fraction of the accesses from `first_index` on whose leaf has a route to another instance than the
+// executor. Such a route has no cost while the runs start with another table, but applies once that is
+// replaced.
+double get_misrouted_fraction(const SampledWorkload& workload, const RouteTable& routes, size_t first_index) {
+  double access_count = 0;
+  double misrouted_count = 0;
+  for (const LeafAccess& access : workload.accesses) {
+    if (access.sample_index < first_index) continue;
+    ++access_count;
+    if (find_route(routes, access.leaf) != nullptr && !workload.is_local(routes, access)) ++misrouted_count;
+  }
+  return misrouted_count / access_count;
+}
+
+// Whether many samples from `first_index` on were forwarded only for lack of a route, and `candidate` returns
+// them to their origins. ContentionDetector takes the first move of their pages for contention and sends them
+// to the coordinator, which takes the pages back, so without a route they would never stay at their origins.
+bool ends_false_contention(const SampledWorkload& workload, const RouteTable& candidate,
+                           const RouteTable& current_routes, size_t first_index) {
+  double total_load = 0;
+  double returned_load = 0;
+  for (size_t index = first_index; index < workload.samples.size(); ++index) {
+    const AccessSample& sample = workload.samples[index];
+    total_load += sample.page_count;
+    const KeyRoute* route = find_route(candidate, sample.key.position);
+    if (sample.is_forwarded && !sample.key.needs_coordinator && !sample.key.is_batch && route != nullptr &&
+        route->instance == sample.origin && find_route(current_routes, sample.key.position) == nullptr)
+      returned_load += sample.page_count;
+  }
+  return returned_load > kMinCorrectedFraction * total_load;
+}
+
 bool is_improvement(const SampledWorkload& workload, const RouteTable& candidate,
                     const RouteTable& current_routes, size_t first_index) {
   double total_load = 0;
@@ -102,9 +136,14 @@ bool is_improvement(const SampledWorkload& workload, const RouteTable& candidate
       moved_load += workload.samples[index].page_count;
   }
   const double moved_fraction = moved_load / total_load;
-  return moved_fraction >= kMinMovedFraction &&
-         estimate_cost(workload, candidate, first_index) + kMinCostReduction * moved_fraction <
-             estimate_cost(workload, current_routes, first_index);
+  if (moved_fraction < kMinMovedFraction) {
+    if (ends_false_contention(workload, candidate, current_routes, first_index)) return true;
+    return moved_load == 0 &&
+           get_misrouted_fraction(workload, candidate, first_index) + kMinCorrectedFraction <
+               get_misrouted_fraction(workload, current_routes, first_index);
+  }
+  return estimate_cost(workload, candidate, first_index) + kMinCostReduction * moved_fraction <
+         estimate_cost(workload, current_routes, first_index);
 }
 
 // Returns the instance of each group. The largest group chooses first.

@@ -86,6 +86,15 @@ TEST_P(RoutePlannerTest, SharedAccountsMoveToOneInstanceOnce) {
   expect_single_executor({2}, draw_sample);
 }
 
+TEST_P(RoutePlannerTest, OutdatedRoutesOfALaterTableAreCorrectedOnce) {
+  routes_ = {{{kPayments, {0, 0}}, {1}}, {{kAccounts, {0, 0}}, {2}}, {{kAccounts, {0, 5000}}, {3}}};
+  const auto draw_sample = [this] { return draw_payment(draw_origin(), 0, 0); };
+  EXPECT_EQ(run_workload(200ms, draw_sample), 1);
+  EXPECT_EQ(run_workload(5s, draw_sample), 0);
+  expect_single_executor({1}, draw_sample);
+  expect_single_executor({1}, [this] { return make_sample(draw_origin(), {draw_account(0)}); });
+}
+
 TEST_P(RoutePlannerTest, SharedAccountsLeaveALateInstanceOnce) {
   run_workload(1s, [this] { return draw_payment(draw_origin(), 0, 0); });
   late_instances_ = {{1}};
@@ -104,6 +113,23 @@ TEST_P(RoutePlannerTest, ClientsWithTheirOwnRowsStayAtTheirOrigin) {
                            return draw_payment(origin, origin.value, origin.value);
                          }),
             0);
+}
+
+TEST_P(RoutePlannerTest, IndependentClientsThatContentionHasForwardedGetRoutesToTheirOrigins) {
+  EXPECT_EQ(run_workload(10s,
+                         [this] {
+                           const InstanceId origin = draw_origin();
+                           AccessSample sample = draw_payment(origin, origin.value, origin.value);
+                           sample.is_forwarded = origin != instances_.front();
+                           return sample;
+                         }),
+            1);
+  for (const InstanceId origin : instances_) {
+    const KeyRoute* route =
+        find_route(routes_, draw_payment(origin, origin.value, origin.value).key.position);
+    ASSERT_NE(route, nullptr);
+    EXPECT_EQ(route->instance, origin);
+  }
 }
 
 TEST_P(RoutePlannerTest, LedgersWithFewPaymentsBetweenThemAreSeparated) {

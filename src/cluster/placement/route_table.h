@@ -24,7 +24,7 @@ using RouteTable = std::vector<KeyRoute>;
 // What decides where one program runs.
 struct RoutingKey {
   KeyPosition position;
-  bool needs_coordinator = false;  // It has row reservations, or needs pages that were reserved.
+  bool needs_coordinator = false;  // It has row locks, or needs a locked row.
   bool is_batch = false;           // See is_batch_size.
   bool is_contended = false;       // See ContentionDetector.
 };
@@ -78,6 +78,7 @@ struct AccessSample {
   InstanceId origin;
   uint64_t page_count = 0;          // Used by the represented runs.
   std::vector<KeyPosition> leaves;  // Not empty. Only some, if the run used many.
+  bool is_forwarded = false;        // It ran on another instance than `origin`.
 };
 
 }  // namespace redoguard

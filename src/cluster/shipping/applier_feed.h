@@ -23,6 +23,10 @@ class ApplierFeed {
     });
   }
 
+  void handle_open_parts(std::function<void(const OpenParts&)> handler) {
+    client_.handle_notification<OpenParts>(std::move(handler));
+  }
+
   // `frames` are valid and in FrameLayout::kStored.
   void offer_frames(StreamIndex stream, Scn protected_scn, const SharedBytes& frames) {
     offer_frames_without_values(stream, protected_scn, remove_frame_values(frames));

@@ -26,6 +26,14 @@ struct OpenRelay {
   std::string site;
 };
 
+// The only message on a connection to the sender's own Service::kRelay. While that is open, the relay reaches
+// the ingest of `site` through Service::kRelay of `receiver`.
+struct RedirectRelay {
+  static constexpr uint16_t kType = 416;
+  std::string site;
+  InstanceId receiver;
+};
+
 // On the control connection of a route.
 struct RouteProbe {
   static constexpr uint16_t kType = 408;
@@ -83,8 +91,18 @@ struct RedoChunk {
   InstanceId shipper;       // The primary instance whose link carries the chunk.
   StreamIndex stream = 0;
   RedoOffset offset;
-  bool requests_receipt = false;  // The shipper's window waits for the next acknowledgement.
-  SharedBytes bytes;              // Accepted by the primary's storage. They may begin and end inside a frame.
+  bool requests_outcome_record = false;  // The shipper's window waits for the next acknowledgement.
+  SharedBytes bytes;  // Accepted by the primary's storage. They may begin and end inside a frame.
+};
+
+// From a shipper to the ingest of the synchronous standby, which sends `chunk` with `size` of its own durable
+// bytes to the ingest of `site`. It closes this connection if it cannot.
+struct CascadeChunk {
+  static constexpr uint16_t kType = 430;
+  std::string site;
+  uint64_t source_session_id = 0;  // Of the acknowledgement that covered the bytes.
+  uint64_t size = 0;
+  RedoChunk chunk;
 };
 
 struct AcknowledgedStream {

@@ -83,7 +83,7 @@ void Receiver::check_ingest() {
   const uint64_t read_count = session.client.get_read_count();
   if (std::exchange(session.read_count, read_count) != read_count)
     session.detector.record_progress(loop_.get_time());
-  session.detector.count_silence(loop_.get_time());
+  session.detector.advance_timeout(loop_.get_time());
   if (!session.client.has_connection() || session.detector.has_failed()) open_ingest();
 }
 
@@ -97,9 +97,9 @@ void Receiver::process_report(const ShipperReport& report) {
     if (stream >= configuration.stream_count) return;
     role_->barrier->record_state(stream, report.state);
     // Otherwise frames are on their way, and carry times of their own.
-    if (ReceivedStreamStatus& received = role_->ingest->streams[stream];
-        received.durable.scn >= report.state.clock) {
-      received.leased_time = std::max(received.leased_time, report.state.leased_time);
+    if (role_->ingest->streams[stream].durable.scn >= report.state.clock &&
+        report.state.leased_time != WallTime{}) {
+      role_->ingest->leased_times[stream].set_time(report.state.leased_time, loop_.get_time());
       role_->feed->offer_leased_time(stream, report.state.clock, report.state.leased_time);
     }
     if (report.state.apply_limit <= role_->apply_limit) continue;
@@ -157,7 +157,7 @@ void Receiver::check_apply_progress() {
       (role_->idle_deadline <= loop_.get_time() && loop_.get_time() < role_->read_deadline)) {
     return role_->apply_detector.record_progress(loop_.get_time());
   }
-  role_->apply_detector.count_silence(loop_.get_time());
+  role_->apply_detector.advance_timeout(loop_.get_time());
 }
 
 // Without the barrier on this disk, a restarted primary would take such frames as proof that its own is old.
@@ -228,7 +228,13 @@ Scn Receiver::get_watermark() const {
 Result<ReceiverStatus> Receiver::get_status() const {
   if (!is_open())
     return make_error(ErrorCode::kUnavailable, "instance={} is not the receiver", identity_.instance);
-  return ReceiverStatus{role_->ingest->streams, get_watermark(), role_->ingest->failure};
+  ReceiverStatus status{role_->ingest->streams, get_watermark(), role_->ingest->failure};
+  const TimePoint now = loop_.get_time();
+  for (StreamIndex stream = 0; stream < status.streams.size(); ++stream) {
+    status.streams[stream].leased_time =
+        role_->ingest->leased_times[stream].get_valid_time(now, loop_.get_wall_time());
+  }
+  return status;
 }
 
 }  // namespace redoguard

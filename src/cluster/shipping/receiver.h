@@ -6,6 +6,7 @@
 #include "cluster/shipping/receiver_health_tracker.h"
 #include "cluster/shipping/relay.h"
 #include "cluster/shipping/settings.h"
+#include "common/base/wall_time.h"
 #include "common/protocol/status_messages.h"
 
 namespace redoguard {
@@ -32,6 +33,7 @@ class Receiver {
     FailureDetector detector;
     uint64_t read_count = 0;
     std::vector<ReceivedStreamStatus> streams;  // Empty until the session is open.
+    std::array<ReceivedTime, kMaxStreamCount> leased_times;
     std::string failure;
   };
 

@@ -23,7 +23,7 @@ void ReceiverLocator::connect_endpoint(Endpoint& endpoint) {
   endpoint.client->handle_notification<ReceiverProbeReply>([this, &endpoint](ReceiverProbeReply reply) {
     endpoint.is_probe_pending = false;
     endpoint.has_answered = true;
-    if (!reply.is_receiver) return endpoint.receiver_detector.count_silence(loop_.get_time());
+    if (!reply.is_receiver) return endpoint.receiver_detector.advance_timeout(loop_.get_time());
     receiver_ = endpoint.address.instance;
     record_contact();
   });

@@ -2,6 +2,7 @@
 
 #include "cluster/shipping/send_window.h"
 #include "common/base/mutation.h"
+#include "common/protocol/durability_pacing.h"
 #include "common/protocol/early_shipping_messages.h"
 #include "common/protocol/status_messages.h"
 
@@ -11,15 +12,22 @@ namespace {
 constexpr size_t kMaxSubscriberQueueSize = kMebibyte;
 // Beyond this, the applier reads the frames from storage.
 constexpr size_t kMaxReceiverQueueSize = 64 * kMebibyte;
+// Each transmission wakes the receiver and the applier, and no commit waits for them.
+constexpr Duration kStoredFramesInterval = 2ms;
 
 }  // namespace
 
-RedoIngest::RedoIngest(EventLoop& loop, std::string site, const ShippingSettings& settings)
+RedoIngest::RedoIngest(EventLoop& loop, EventLoop& cascade_loop, std::string site,
+                       const ShippingSettings& settings, std::function<Duration()> get_storage_stall_time)
     : loop_(loop),
       site_(std::move(site)),
       keepalive_interval_(settings.keepalive_interval),
+      cascade_buffer_size_(settings.cascade_buffer_size),
+      cascade_loop_(cascade_loop),
+      get_storage_stall_time_(std::move(get_storage_stall_time)),
       server_(loop, Service::kIngest),
-      acknowledgement_timer_(loop.create_timer([this] { send_acknowledgements(); })),
+      acknowledgement_timer_(loop, kDurabilityReportInterval, [this] { send_acknowledgements(); }),
+      stored_frames_timer_(loop, kStoredFramesInterval, [this] { send_stored_frames(); }),
       keepalive_timer_(loop.create_timer([this] { schedule_acknowledgements(); })) {
   server_.handle_request<OpenIngest>(std::bind_front(&RedoIngest::open_session, this));
   server_.handle_request<RenewIngest>([this](const RenewIngest& request, auto responder) {
@@ -27,6 +35,7 @@ RedoIngest::RedoIngest(EventLoop& loop, std::string site, const ShippingSettings
   });
   server_.handle_notification<RouteProbe>(std::bind_front(&RedoIngest::process_probe, this));
   server_.handle_notification<RedoChunk>(std::bind_front(&RedoIngest::receive_chunk, this));
+  server_.handle_notification<CascadeChunk>(std::bind_front(&RedoIngest::send_cascade_chunk, this));
   server_.handle_notification<ShipperReport>([this](const ShipperReport& report, PeerId) {
     record_primary_vector(report.state);
     forward_report(report);
@@ -39,6 +48,7 @@ RedoIngest::RedoIngest(EventLoop& loop, std::string site, const ShippingSettings
   server_.handle_close([this](PeerId peer) {
     subscribers_.erase(peer);
     data_connections_.erase(peer);
+    for (auto& [receiver, session] : sessions_) session.cascade->remove_shipper(peer);
     end_session(peer);
   });
 }
@@ -59,6 +69,12 @@ void RedoIngest::open_session(const OpenIngest& request, const Responder<OpenIng
   Session& session = sessions_[responder.peer];
   session.receiver = responder.peer;
   session.session_id = loop_.generate_random() | 1;
+  session.cascade.emplace(
+      loop_,
+      [this](const std::string& site) -> ChunkSender& {
+        return cascade_senders_.try_emplace(site, cascade_loop_, site).first->second;
+      },
+      [this](PeerId shipper) { server_.close_peer(shipper); });
   for (StreamIndex stream = 0; stream < request.tokens.size(); ++stream) {
     session.streams.emplace_back(
         loop_, site_, request.database_id, stream, request.tokens[stream],
@@ -117,10 +133,16 @@ void RedoIngest::receive_chunk(RedoChunk chunk, PeerId peer) {
       chunk.stream >= active_session_->streams.size()) {
     return;
   }
-  if (chunk.requests_receipt || is_mutation_enabled(Mutation::kShipPartialRecord))
+  if (chunk.requests_outcome_record || is_mutation_enabled(Mutation::kShipPartialRecord))
     schedule_acknowledgements(chunk.route_id);
   IngestedStream& stream = active_session_->streams[chunk.stream];
   stream.receive_chunk(std::move(chunk));
+}
+
+void RedoIngest::send_cascade_chunk(const CascadeChunk& request, PeerId peer) {
+  if (active_session_ == nullptr || request.source_session_id != active_session_->session_id)
+    return server_.close_peer(peer);
+  active_session_->cascade->send_chunk(request, peer);
 }
 
 void RedoIngest::record_primary_vector(const ShipperState& state) {
@@ -133,6 +155,7 @@ void RedoIngest::record_primary_vector(const ShipperState& state) {
 }
 
 void RedoIngest::forward_report(const ShipperReport& report) {
+  send_stored_frames();
   if (active_session_ != nullptr &&
       server_.get_queued_size(active_session_->receiver) < kMaxReceiverQueueSize)
     server_.send_notification(active_session_->receiver, report);
@@ -140,19 +163,29 @@ void RedoIngest::forward_report(const ShipperReport& report) {
 
 void RedoIngest::process_durable_frames(Session& session, StreamIndex stream, const FrameBatch& batch) {
   // No commit waits for an asynchronous standby, so its next keepalive is soon enough.
-  if (session.acknowledgement.is_synchronous) schedule_acknowledgements();
+  if (session.acknowledgement.is_synchronous)
+    schedule_acknowledgements(std::nullopt, has_records(batch.frames.get_span()));
+  session.cascade->add_frames(stream, batch,
+                              session.acknowledgement.is_synchronous ? cascade_buffer_size_ : 0);
   const bool has_queue_space = server_.get_queued_size(session.receiver) < kMaxReceiverQueueSize;
-  server_.send_notification(
-      session.receiver, FramesStored{stream, batch.end, session.streams[stream].get_shipper(),
-                                     has_queue_space ? remove_frame_values(batch.frames) : SharedBytes{}});
+  session.unsent_frames.push_back({stream, batch.end, session.streams[stream].get_shipper(),
+                                   has_queue_space ? remove_frame_values(batch.frames) : SharedBytes{}});
+  stored_frames_timer_.schedule_callback(false);
 }
 
-void RedoIngest::schedule_acknowledgements(std::optional<uint64_t> route_id) {
+void RedoIngest::send_stored_frames() {
+  for (auto& [receiver, session] : sessions_) {
+    for (const FramesStored& frames : session.unsent_frames) server_.send_notification(receiver, frames);
+    session.unsent_frames.clear();
+  }
+}
+
+void RedoIngest::schedule_acknowledgements(std::optional<uint64_t> route_id, bool is_urgent) {
   if (active_session_ == nullptr) return;
   for (auto& [peer, subscriber] : subscribers_) {
     if (!route_id || subscriber.route_id == route_id) subscriber.is_acknowledgement_due = true;
   }
-  acknowledgement_timer_->start_after(0s);
+  acknowledgement_timer_.schedule_callback(is_urgent);
   if (!route_id) keepalive_timer_->start_after(keepalive_interval_);
 }
 
@@ -163,6 +196,8 @@ void RedoIngest::send_acknowledgements() {
   acknowledgement.session_id = active_session_->session_id;
   acknowledgement.sequence = ++sequence_;
   acknowledgement.drain_index = loop_.get_time().time_since_epoch() / SendWindow::kDrainInterval;
+  // An incomplete frame needs no disk write, so its arriving bytes would hide a hanging disk.
+  acknowledgement.apply_stall_time = std::max(acknowledgement.apply_stall_time, get_storage_stall_time_());
   acknowledgement.streams.clear();
   acknowledgement.streams.reserve(active_session_->streams.size());
   for (const IngestedStream& stream : active_session_->streams) {

@@ -2,8 +2,10 @@
 
 #include <map>
 
+#include "cluster/shipping/cascade_source.h"
 #include "cluster/shipping/ingested_stream.h"
 #include "cluster/shipping/settings.h"
+#include "common/runtime/paced_timer.h"
 
 namespace redoguard {
 
@@ -12,7 +14,11 @@ namespace redoguard {
 // of storage with the receiver's tokens, so whatever fences the receiver fences it too.
 class RedoIngest {
  public:
-  RedoIngest(EventLoop& loop, std::string site, const ShippingSettings& settings = {});
+  // `get_storage_stall_time` is StorageService::get_stall_time. Chunks for other standbys are sent on
+  // `cascade_loop`.
+  RedoIngest(
+      EventLoop& loop, EventLoop& cascade_loop, std::string site, const ShippingSettings& settings = {},
+      std::function<Duration()> get_storage_stall_time = [] { return Duration::zero(); });
 
  private:
   // Exists for one connection of a receiver.
@@ -22,6 +28,8 @@ class RedoIngest {
     std::deque<IngestedStream> streams;
     Acknowledgement acknowledgement;  // From the last RenewIngest.
     TimePoint deadline;
+    std::optional<CascadeSource> cascade;
+    std::vector<FramesStored> unsent_frames;  // For the receiver.
   };
   // The control connection of a current route.
   struct Subscriber {
@@ -39,17 +47,23 @@ class RedoIngest {
   [[nodiscard]] Result<IngestStatus> renew_session(const RenewIngest& request, PeerId receiver);
   void process_probe(const RouteProbe& probe, PeerId peer);
   void receive_chunk(RedoChunk chunk, PeerId peer);
+  void send_cascade_chunk(const CascadeChunk& request, PeerId peer);
   void record_primary_vector(const ShipperState& state);
   void forward_report(const ShipperReport& report);
   void process_durable_frames(Session& session, StreamIndex stream, const FrameBatch& batch);
+  void send_stored_frames();
   // For one route, or for all.
-  void schedule_acknowledgements(std::optional<uint64_t> route_id = std::nullopt);
+  void schedule_acknowledgements(std::optional<uint64_t> route_id = std::nullopt, bool is_urgent = true);
   void send_acknowledgements();
   [[nodiscard]] uint64_t get_data_input_count(uint64_t route_id) const;
 
   EventLoop& loop_;
   std::string site_;
   Duration keepalive_interval_;
+  uint64_t cascade_buffer_size_;
+  EventLoop& cascade_loop_;
+  std::map<std::string, ChunkSender> cascade_senders_;  // By site.
+  std::function<Duration()> get_storage_stall_time_;
   RpcServer server_;
   std::map<PeerId, Session> sessions_;
   Session* active_session_ = nullptr;  // The last one whose tokens storage has accepted.
@@ -59,7 +73,8 @@ class RedoIngest {
   // See GetPrimaryVector. These outlive the session, which a promotion ends.
   uint64_t reported_epoch_id_ = 0;
   ScnVector primary_durable_;
-  std::unique_ptr<Timer> acknowledgement_timer_;
+  PacedTimer acknowledgement_timer_;
+  PacedTimer stored_frames_timer_;
   std::unique_ptr<Timer> keepalive_timer_;
 };
 

@@ -1,7 +1,5 @@
 #include "cluster/shipping/route.h"
 
-#include "cluster/shipping/send_window.h"
-
 namespace redoguard {
 namespace {
 
@@ -10,25 +8,19 @@ constexpr Duration kRelayReconnectDelay = 500ms;
 
 }  // namespace
 
-Route::Route(EventLoop& loop, SpareConnections& spares, std::string site, Address address,
-             const ShippingSettings& settings, Callbacks callbacks)
+Route::Route(EventLoop& loop, SiteConnections& connections, Address address, const ShippingSettings& settings,
+             Callbacks callbacks)
     : loop_(loop),
-      spares_(spares),
-      site_(std::move(site)),
+      connections_(connections),
       address_(std::move(address)),
       settings_(settings),
       callbacks_(std::move(callbacks)),
       route_id_(loop.generate_random()) {}
 
-void Route::open_connection(std::unique_ptr<RpcClient>& client) {
-  client = spares_.take_client(address_);
-  if (address_.service == Service::kRelay) client->send_notification(OpenRelay{site_});
-}
-
 void Route::open_control_connection() {
   is_established_ = false;
   silence_start_time_.reset();
-  open_connection(control_);
+  control_ = connections_.control_spares.take_client(address_);
   control_->handle_notification<RouteProbeReply>([this](RouteProbeReply reply) {
     is_established_ = true;
     silence_start_time_.reset();
@@ -56,26 +48,16 @@ void Route::send_report(const ShipperReport& report) {
 }
 
 void Route::open_data_connections() {
-  for (std::unique_ptr<RpcClient>& client : data_) {
-    if (client) continue;
-    open_connection(client);
-    client->handle_close([this] {
-      close_data_connections();
-      callbacks_.on_data_close();
-    });
-    client->send_notification(RedoChunk{route_id_});
-  }
-}
-
-void Route::close_data_connections() {
-  for (std::unique_ptr<RpcClient>& client : data_) client.reset();
+  if (data_) return;
+  data_.emplace(loop_, connections_.sender, address_, route_id_, [this] {
+    close_data_connections();
+    callbacks_.on_data_close();
+  });
 }
 
 void Route::send_chunk(RedoChunk chunk) {
   open_data_connections();
-  chunk.route_id = route_id_;
-  data_[sent_size_ / SendWindow::kMaxChunkSize % data_.size()]->send_notification(chunk);
-  sent_size_ += chunk.bytes.size();
+  data_->send_chunk(std::move(chunk));
 }
 
 }  // namespace redoguard

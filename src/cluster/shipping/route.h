@@ -1,8 +1,8 @@
 #pragma once
 
+#include "cluster/shipping/chunk_sender.h"
 #include "cluster/shipping/messages.h"
 #include "cluster/shipping/settings.h"
-#include "cluster/shipping/spare_connections.h"
 
 namespace redoguard {
 
@@ -10,18 +10,15 @@ namespace redoguard {
 // report waits behind it. Only a close loses messages.
 class Route {
  public:
-  // One TCP connection is limited by its window, and uses only one of several parallel paths.
-  static constexpr size_t kDataConnectionCount = 2;
-
   struct Callbacks {
     std::function<void(TimePoint send_time)> on_probe_reply;
     std::function<void(const Acknowledgement&)> on_acknowledgement;
     std::function<void()> on_data_close;
   };
 
-  // `address` is the ingest of `site`, or a relay.
-  Route(EventLoop& loop, SpareConnections& spares, std::string site, Address address,
-        const ShippingSettings& settings, Callbacks callbacks);
+  // `address` is the standby's ingest, or a relay.
+  Route(EventLoop& loop, SiteConnections& connections, Address address, const ShippingSettings& settings,
+        Callbacks callbacks);
 
   // Also opens the control connection, and replaces a silent one.
   void send_probe(bool requests_acknowledgements);
@@ -29,19 +26,18 @@ class Route {
   void send_chunk(RedoChunk chunk);
   // Saves the first chunks the time of a handshake.
   void open_data_connections();
-  void close_data_connections();
+  void close_data_connections() { data_.reset(); }
 
+  [[nodiscard]] uint64_t get_route_id() const { return route_id_; }
   [[nodiscard]] const Address& get_address() const { return address_; }
   // Whether the control connection has answered a probe.
   [[nodiscard]] bool is_established() const { return is_established_; }
 
  private:
-  void open_connection(std::unique_ptr<RpcClient>& client);
   void open_control_connection();
 
   EventLoop& loop_;
-  SpareConnections& spares_;
-  std::string site_;
+  SiteConnections& connections_;
   Address address_;
   const ShippingSettings& settings_;
   Callbacks callbacks_;
@@ -50,8 +46,7 @@ class Route {
   bool is_established_ = false;
   std::optional<TimePoint> silence_start_time_;
   TimePoint next_connect_time_;
-  std::array<std::unique_ptr<RpcClient>, kDataConnectionCount> data_;
-  uint64_t sent_size_ = 0;
+  std::optional<ChunkSender::Channel> data_;
 };
 
 }  // namespace redoguard

@@ -6,7 +6,7 @@
 namespace redoguard {
 namespace {
 
-constexpr Duration kSpareProbeInterval = 1s;
+constexpr Duration kSpareRouteProbeInterval = 1s;
 // The interval of the probes grows with the delay of the current route, so that an outage costs few of them.
 constexpr int kProbesPerDelay = 16;
 constexpr int kMinLeadReplyCount = 2;
@@ -20,6 +20,11 @@ constexpr Duration kJitterLifetime = 10min;
 
 }  // namespace
 
+void RouteSelector::remove_route(TimePoint now, RouteIndex route) {
+  routes_.erase(route);
+  if (route == current_) select_route(now, kDirectRoute);
+}
+
 std::vector<RouteIndex> RouteSelector::take_due_probes(TimePoint now, bool has_unacknowledged_frames) {
   const Duration expected = get_expected_round_trip(now);
   const Duration delay = routes_.at(current_).get_delay(now);
@@ -28,7 +33,8 @@ std::vector<RouteIndex> RouteSelector::take_due_probes(TimePoint now, bool has_u
       return std::min(delay / kProbesPerDelay, settings_.idle_probe_interval);
     if (index == current_ && has_unacknowledged_frames)
       return std::min(expected, settings_.idle_probe_interval);
-    return index == current_ || index == kDirectRoute ? settings_.idle_probe_interval : kSpareProbeInterval;
+    return index == current_ || index == kDirectRoute ? settings_.idle_probe_interval
+                                                      : kSpareRouteProbeInterval;
   };
   std::vector<RouteIndex> due_routes;
   for (auto& [index, route] : routes_) {

@@ -20,6 +20,8 @@ class RouteSelector {
 
   // Adds `route`, or forgets its measurements.
   void reset_route(RouteIndex route) { routes_[route] = {}; }
+  // Selects kDirectRoute if `route` is the current one.
+  void remove_route(TimePoint now, RouteIndex route);
   // Returns the routes that the caller must probe now. Call it every few milliseconds.
   [[nodiscard]] std::vector<RouteIndex> take_due_probes(TimePoint now, bool has_unacknowledged_frames);
   // Selects `route` once it has been ahead of the current one for `margin`, or for longer on a network

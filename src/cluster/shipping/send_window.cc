@@ -50,6 +50,8 @@ void SendWindow::record_delivery(TimePoint now, uint64_t in_flight_size) {
   size_ = compute_window_size(drain_->rate, get_target_round_trip());
   drain_.reset();
   drain_time_ = now;
+  // That delay was relative to the previous base_round_trip_.
+  congested_rate_.reset();
   period_.reset();
 }
 

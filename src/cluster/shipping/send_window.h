@@ -18,7 +18,7 @@ class SendWindow {
 
   // The most that the next chunk may hold; 0 while the window is full.
   [[nodiscard]] uint64_t get_chunk_size() const;
-  // Returns whether the chunk must request a receipt.
+  // Returns whether the chunk must request an outcome record.
   [[nodiscard]] bool record_send(TimePoint now, uint64_t size);
   void record_round_trip(Duration round_trip) { base_round_trip_ = std::min(base_round_trip_, round_trip); }
   // All but the last `in_flight_size` bytes have arrived.

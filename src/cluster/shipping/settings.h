@@ -25,6 +25,11 @@ struct ShippingSettings {
   // No commit waits for an asynchronous standby, so its shipper collects this much for one transmission.
   uint64_t lazy_send_size = 512 * kKibibyte;
   Duration lazy_send_delay = 10ms;
+  // From this many bytes per second, a shipper has the synchronous standby supply a distant one. At lower
+  // rates the saved bandwidth is not worth the further lag.
+  uint64_t min_cascade_rate = 16 * kMebibyte;
+  uint64_t cascade_buffer_size = 32 * kMebibyte;  // Per stream, on the synchronous standby.
+  Duration cascade_retry_delay = 5s;
 };
 
 }  // namespace redoguard

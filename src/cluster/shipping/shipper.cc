@@ -5,16 +5,17 @@
 
 namespace redoguard {
 
-Shipper::Shipper(EventLoop& loop, SpareConnections& spares, const InstanceIdentity& identity,
+Shipper::Shipper(EventLoop& loop, SiteConnections& connections, const InstanceIdentity& identity,
                  const SiteTopology& standby, const ShippingSettings& settings, ShipperHost& host)
     : loop_(loop),
       own_site_(identity.site),
       site_(standby.name),
       settings_(settings),
       host_(host),
-      link_(loop, spares, identity, standby, settings,
+      link_(loop, connections, identity, standby, settings,
             {std::bind_front(&Shipper::process_acknowledgement, this), [this] { rewind_cursors(); },
              [this] { needs_rewind_ = true; }}),
+      cascade_(loop, site_, settings, [this] { rewind_cursors(); }),
       acknowledgement_time_(loop.get_time()) {}
 
 void Shipper::add_stream(StreamIndex stream, const RecentFrames& frames) {
@@ -45,7 +46,8 @@ void Shipper::send_chunks() {
     idle_count = send_chunk(next->first, next->second) ? 0 : idle_count + 1;
   }
   is_send_blocked_ = std::ranges::any_of(cursors_, [this](const auto& entry) {
-    return entry.second.sent_offset < get_shipping_limit(entry.second);
+    return entry.second.sent_offset <
+           std::min(get_shipping_limit(entry.second), get_cascade_limit(entry.first));
   });
   constexpr Duration kSaturationLifetime = 1s;
   if (is_send_blocked_) saturation_end_time_ = loop_.get_time() + kSaturationLifetime;
@@ -70,29 +72,72 @@ bool Shipper::is_window_full(const Cursor& cursor) const {
 }
 
 bool Shipper::send_chunk(StreamIndex stream, Cursor& cursor) {
-  const uint64_t chunk_size = window_.get_chunk_size();
-  if (chunk_size == 0 || !cursor.acknowledged || cursor.sent_offset >= get_shipping_limit(cursor))
-    return false;
+  const RedoOffset limit = std::min(get_shipping_limit(cursor), get_cascade_limit(stream));
+  if (window_.get_chunk_size() == 0 || !cursor.acknowledged || cursor.sent_offset >= limit) return false;
   if (acknowledgement_time_ < cursor.retry_time || is_window_full(cursor)) return false;
 
-  SharedBytes bytes = cursor.reader->find_bytes(cursor.sent_offset, cursor.acknowledged->appended_offset);
-  if (bytes.empty()) return false;
   const bool is_interrupted =
       is_mutation_enabled(Mutation::kShipPartialRecord) && loop_.generate_random() % 4 == 0;
-  bytes = bytes.get_slice(0, is_interrupted ? sizeof(FrameHeader) + 1 : chunk_size);
+  const uint64_t max_size = is_interrupted ? sizeof(FrameHeader) + 1 : window_.get_chunk_size();
+  RedoChunk chunk{.session_id = acknowledgement_.session_id, .stream = stream, .offset = cursor.sent_offset};
+  uint64_t size = std::min(max_size, limit.value - chunk.offset.value);
+  if (!cascade_.is_active()) {
+    chunk.bytes =
+        cursor.reader->find_bytes(chunk.offset, cursor.acknowledged->appended_offset).get_slice(0, max_size);
+    size = chunk.bytes.size();
+  }
+  if (size == 0) return false;
   send_time_ = loop_.get_time();
   last_sent_stream_ = stream;
-  const RedoOffset offset = std::exchange(cursor.sent_offset, {cursor.sent_offset.value + bytes.size()});
-  const bool requests_receipt = window_.record_send(send_time_, bytes.size());
-  link_.send_chunk({.session_id = acknowledgement_.session_id,
-                    .stream = stream,
-                    .offset = offset,
-                    .requests_receipt = requests_receipt,
-                    .bytes = std::move(bytes)});
+  cursor.sent_offset.value += size;
+  chunk.requests_outcome_record = window_.record_send(send_time_, size);
+  link_.address_chunk(chunk);
+  if (cascade_.is_active()) {
+    cascade_.send_chunk(std::move(chunk), size);
+  } else {
+    link_.send_chunk(std::move(chunk));
+  }
   return !is_interrupted;
 }
 
+bool Shipper::is_link_healthy() const {
+  return link_.is_direct() && !needs_rewind_ && !other_history_time_ &&
+         loop_.get_time() - acknowledgement_time_ < 2 * failure_timing::kStandbySilenceLimit;
+}
+
+RedoOffset Shipper::get_cascade_limit(StreamIndex stream) const {
+  if (!cascade_.is_active()) return {UINT64_MAX};
+  const Shipper* source = host_.find_synchronous_shipper();
+  return source != nullptr ? source->get_needed_offset(stream) : RedoOffset{};
+}
+
+void Shipper::update_cascade() {
+  CascadeRoute::Observation observation{.delay = link_.get_delay(),
+                                        .has_bytes_in_flight = get_in_flight_size() > 0};
+  if (const Shipper* source = host_.find_synchronous_shipper(); source != nullptr && source != this) {
+    if (source->is_link_healthy() && is_link_healthy()) observation.source_site = source->site_;
+    observation.source_delay = source->get_delay();
+    observation.source_session_id = source->acknowledgement_.session_id;
+    for (const auto& [stream, cursor] : cursors_) {
+      const uint64_t durable_offset = source->get_needed_offset(stream).value;
+      observation.durable_size += durable_offset;
+      observation.unsent_size = std::max(observation.unsent_size,
+                                         durable_offset - std::min(durable_offset, cursor.sent_offset.value));
+    }
+  }
+  cascade_.update_route(observation);
+}
+
+void Shipper::request_report() {
+  // A single client causes fewer, so the report about its last commit precedes its reply.
+  constexpr uint32_t kMinLoadedRequestCount = 5;
+  ++report_request_count_;
+  is_report_due_ = true;
+  if (previous_report_request_count_ < kMinLoadedRequestCount) send_report();
+}
+
 void Shipper::send_report() {
+  is_report_due_ = false;
   report_time_ = loop_.get_time();
   reported_state_ = host_.get_shipper_state(site_);
   ShipperReport report{reported_state_, acknowledgement_.receiver_token};
@@ -102,20 +147,22 @@ void Shipper::send_report() {
   link_.send_report(report);
 }
 
-void Shipper::maintain_link() {
+void Shipper::maintain_link(bool is_required) {
   const TimePoint now = loop_.get_time();
   const uint64_t backlog_size = get_backlog_size();
-  link_.maintain_routes(backlog_size > 0);
+  link_.maintain_routes(backlog_size > 0, is_required);
   const Duration delay = link_.get_delay();
   window_.record_round_trip(delay);
   backlog_limit_.update_limit(now, 0, backlog_size, delay);
+  update_cascade();
   if (now - send_time_ >= settings_.lazy_send_delay) send_chunks();
 
   const ShipperState state = host_.get_shipper_state(site_);
   // The keepalive interval would be most of the lag of a nearby standby.
   const bool is_limit_due =
       state.apply_limit != reported_state_.apply_limit && 2 * delay < settings_.keepalive_interval;
-  if (is_limit_due || state.protection_term != reported_state_.protection_term ||
+  previous_report_request_count_ = std::exchange(report_request_count_, 0);
+  if (is_report_due_ || is_limit_due || state.protection_term != reported_state_.protection_term ||
       now - report_time_ >= settings_.keepalive_interval) {
     send_report();
   }
@@ -181,11 +228,13 @@ void Shipper::advance_cursors() {
     }
   }
   if (!needs_rewind_) window_.record_delivery(acknowledgement_time_, get_in_flight_size());
+  if (has_delivered) cascade_.record_delivery();
   link_.check_delivery(has_delivered, !needs_rewind_ && window_.get_in_flight_size() > 0);
   backlog_limit_.update_limit(acknowledgement_time_, stored_size, get_backlog_size(), link_.get_delay());
 }
 
 void Shipper::rewind_cursors() {
+  cascade_.fail_route("chunks were lost");
   needs_rewind_ = false;
   for (auto& [stream, cursor] : cursors_) {
     if (cursor.acknowledged) cursor.sent_offset = cursor.acknowledged->received_offset;
@@ -234,7 +283,7 @@ StandbyLinkStatus Shipper::get_status() const {
   status.apply_stall_time = acknowledgement_.apply_stall_time;
   status.is_backlog_full = acknowledgement_.credit.is_backlog_full();
   status.large_frame_idle_times = large_frames_.get_idle_times(loop_.get_time());
-  status.assistant = link_.get_assistant();
+  status.relay_instance = link_.get_relay_instance();
   // The standby is also ahead if another instance has taken over a stream. A membership lease that was
   // granted after the acknowledgement rules that out.
   status.has_other_history =

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cluster/shipping/backlog_limit.h"
+#include "cluster/shipping/cascade_route.h"
 #include "cluster/shipping/large_frame_tracker.h"
 #include "cluster/shipping/send_window.h"
 #include "cluster/shipping/standby_link.h"
@@ -11,6 +12,8 @@
 
 namespace redoguard {
 
+class Shipper;
+
 // The writer of the streams, as its shippers see it.
 class ShipperHost {
  public:
@@ -18,12 +21,14 @@ class ShipperHost {
   [[nodiscard]] virtual ShipperState get_shipper_state(const std::string& site) const = 0;
   // Only acknowledgements of the own database, epoch and history arrive here.
   virtual void process_acknowledgement(const std::string& site, const Acknowledgement& acknowledgement) = 0;
+  // nullptr if commits wait for no standby.
+  [[nodiscard]] virtual const Shipper* find_synchronous_shipper() const = 0;
 };
 
 // Ships the streams that one primary instance writes to one standby, from wherever they end there.
 class Shipper {
  public:
-  Shipper(EventLoop& loop, SpareConnections& spares, const InstanceIdentity& identity,
+  Shipper(EventLoop& loop, SiteConnections& connections, const InstanceIdentity& identity,
           const SiteTopology& standby, const ShippingSettings& settings, ShipperHost& host);
 
   // `frames` must stay valid until remove_stream.
@@ -31,10 +36,10 @@ class Shipper {
   void remove_stream(StreamIndex stream);
   // Call it when frames of `stream` have become durable or were released early.
   void ship_stream(StreamIndex stream);
-  // Call it every few milliseconds.
-  void maintain_link();
-  // Sends the host's state without waiting for maintain_link.
-  void send_report();
+  // Call it every few milliseconds. `is_required` is that of StandbyLink::maintain_routes.
+  void maintain_link(bool is_required);
+  // Sends the host's state at once. Under load that is left to the next maintain_link.
+  void request_report();
 
   // The released redo that the standby lacks, and how much that should be at most if commits wait for it.
   [[nodiscard]] uint64_t get_backlog_size() const;
@@ -61,13 +66,19 @@ class Shipper {
   }
   [[nodiscard]] bool has_other_history(const Acknowledgement& acknowledgement) const;
   void process_acknowledgement(const Acknowledgement& acknowledgement);
+  void send_report();
   void advance_cursors();
   void rewind_cursors();
   void send_chunks();
-  // Returns whether it has sent a chunk.
   [[nodiscard]] bool is_window_full(const Cursor& cursor) const;
+  // Returns whether it has sent a chunk.
   bool send_chunk(StreamIndex stream, Cursor& cursor);
   [[nodiscard]] uint64_t get_in_flight_size() const;
+  // Whether acknowledgements of the own history arrive on the direct route.
+  [[nodiscard]] bool is_link_healthy() const;
+  void update_cascade();
+  // How far the source of the cascade has stored `stream`.
+  [[nodiscard]] RedoOffset get_cascade_limit(StreamIndex stream) const;
 
   EventLoop& loop_;
   std::string own_site_;
@@ -75,6 +86,7 @@ class Shipper {
   const ShippingSettings& settings_;
   ShipperHost& host_;
   StandbyLink link_;
+  CascadeRoute cascade_;
   SendWindow window_;
   BacklogLimit backlog_limit_;
   LargeFrameTracker large_frames_;
@@ -86,6 +98,10 @@ class Shipper {
   TimePoint report_time_;
   TimePoint saturation_end_time_;
   ShipperState reported_state_;
+  // The calls of request_report since the last maintain_link, and in the period before.
+  uint32_t report_request_count_ = 0;
+  uint32_t previous_report_request_count_ = 0;
+  bool is_report_due_ = false;
   bool is_send_blocked_ = false;  // The last send_chunks left bytes behind.
   bool needs_rewind_ = false;     // The next acknowledgement shows that the route works, and where to resume.
   bool has_other_history_ = false;

@@ -7,7 +7,7 @@ namespace {
 
 class ShipperTest : public testing::Test {
  protected:
-  ShipperTest() {
+  explicit ShipperTest(const ShippingSettings& settings = {}) : settings_(settings) {
     for (uint32_t index = 0; index < kInstanceCount; ++index)
       instances_.emplace_back(environment_, InstanceId{index + 1}, settings_, primary_storage_);
     network_.add_observer([this](const Host&, const Host& destination, const Message& message) {
@@ -84,7 +84,7 @@ class ShipperTest : public testing::Test {
     expect_each_byte_shipped_once_and_directly();
   }
 
-  uint32_t get_assistant() { return instances_[0].get_shipper().get_status().assistant.value; }
+  uint32_t get_relay_instance() { return instances_[0].get_shipper().get_status().relay_instance.value; }
 
   Environment environment_{1};
   Scheduler& scheduler_ = environment_.get_scheduler();
@@ -95,7 +95,7 @@ class ShipperTest : public testing::Test {
   SimulatedProcess& ingest_process_ = environment_.create_process({"b"});
   EventLoop& ingest_loop_ = ingest_process_.create_loop("storage");
   MemoryStorage standby_storage_{ingest_loop_, Service::kStorage};
-  RedoIngest ingest_{ingest_loop_, "b"};
+  RedoIngest ingest_{ingest_loop_, ingest_loop_, "b"};
   SimulatedProcess& standby_process_ = environment_.create_process({"b", {1}});
   StandbyInstance standby_{standby_process_.create_loop("receiver")};
   std::deque<PrimaryInstance> instances_;
@@ -111,24 +111,48 @@ TEST_F(ShipperTest, RoutesAroundALateLinkWithin30MillisecondsAndReturns) {
   set_round_trip(300ms, 1);
   run_load(5s);
   EXPECT_LT(take_max_latency_ms(), 30);
-  EXPECT_NE(get_assistant(), 0);
+  EXPECT_NE(get_relay_instance(), 0);
   set_round_trip(2ms, 1);
   run_load(1s);
-  EXPECT_NE(get_assistant(), 0);
+  EXPECT_NE(get_relay_instance(), 0);
   run_load(2s);
-  EXPECT_EQ(get_assistant(), 0);
+  EXPECT_EQ(get_relay_instance(), 0);
   EXPECT_LT(take_max_latency_ms(), 10);
 }
 
-TEST_F(ShipperTest, ReplacesAPausedAssistant) {
+TEST_F(ShipperTest, ReplacesAPausedRelayInstance) {
   set_round_trip(300ms, 1);
   run_load(500ms);
-  const uint32_t assistant = get_assistant();
-  ASSERT_NE(assistant, 0);
+  const uint32_t relay_instance = get_relay_instance();
+  ASSERT_NE(relay_instance, 0);
   std::ignore = take_max_latency_ms();
-  instances_[assistant - 1].get_process().pause_process();
+  instances_[relay_instance - 1].get_process().pause_process();
   run_load(500ms);
   EXPECT_LT(instances_[0].take_max_latency(), 30ms);
+}
+
+class UnassistedShipperTest : public ShipperTest {
+ protected:
+  UnassistedShipperTest() : ShipperTest({.is_assistance_enabled = false}) {}
+};
+
+TEST_F(UnassistedShipperTest, KeepsALateAndCongestedLink) {
+  set_round_trip(300ms, 1);
+  limit_bandwidth(2 * kMebibyte, 1);
+  instances_[0].write_frame(4 * kMebibyte, true);
+  expect_each_byte_shipped_once_and_directly();
+}
+
+TEST_F(UnassistedShipperTest, UsesAPeerOnlyUntilTheFailedLinkAnswers) {
+  for (const auto& [primary, standby] : list_links(1)) network_.cut_link(primary, standby);
+  run_load(1s);
+  EXPECT_NE(get_relay_instance(), 0);
+  set_round_trip(300ms, 1);
+  for (const auto& [primary, standby] : list_links(1)) network_.heal_link(primary, standby);
+  run_load(1s);
+  EXPECT_EQ(get_relay_instance(), 0);
+  scheduler_.run_for(5s);
+  EXPECT_EQ(standby_storage_.get_stored_size(), primary_storage_.get_stored_size());
 }
 
 TEST_F(ShipperTest, ShipsThroughTheReceiverIfNoInstanceReachesTheStorage) {

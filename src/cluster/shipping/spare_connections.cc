@@ -1,32 +1,24 @@
 #include "cluster/shipping/spare_connections.h"
 
-#include "cluster/shipping/route.h"
-
 namespace redoguard {
 
-void SpareConnections::open_connections(const InstanceIdentity& identity) {
-  constexpr Duration kRetryInterval = 1s;
-  if (loop_.get_time() < next_open_time_) return;
-  next_open_time_ = loop_.get_time() + kRetryInterval;
+void SpareConnections::open_connections() {
   spares_.remove_if([](const Spare& spare) { return !spare.client->has_connection(); });
-  for (const SiteTopology& site : identity.sites) {
-    if (site.name == identity.site) continue;
-    const Address address{site.name, {}, Service::kIngest};
-    for (size_t count = std::ranges::count(spares_, address, &Spare::address);
-         count < 1 + Route::kDataConnectionCount; ++count) {
-      Spare& spare = spares_.emplace_back(Spare{address, std::make_unique<RpcClient>(loop_, address)});
-      spare.client->handle_notification<RouteProbeReply>(
-          [&spare](RouteProbeReply) { spare.is_established = true; });
-      spare.client->send_notification(RouteProbe{.requests_acknowledgements = false});
-    }
+  while (spares_.size() < spare_count_) {
+    Spare& spare = spares_.emplace_back(Spare{std::make_unique<RpcClient>(loop_, ingest_address_)});
+    spare.client->handle_notification<RouteProbeReply>(
+        [&spare](RouteProbeReply) { spare.is_established = true; });
+    spare.client->send_notification(RouteProbe{.requests_acknowledgements = false});
   }
 }
 
 std::unique_ptr<RpcClient> SpareConnections::take_client(const Address& address) {
-  const auto spare = std::ranges::find_if(spares_, [&](const Spare& candidate) {
-    return candidate.address == address && candidate.is_established;
-  });
-  if (spare == spares_.end()) return std::make_unique<RpcClient>(loop_, address);
+  const auto spare = std::ranges::find_if(spares_, &Spare::is_established);
+  if (address != ingest_address_ || spare == spares_.end()) {
+    auto client = std::make_unique<RpcClient>(loop_, address);
+    if (address.service == Service::kRelay) client->send_notification(OpenRelay{ingest_address_.site});
+    return client;
+  }
   std::unique_ptr<RpcClient> client = std::move(spare->client);
   client->handle_notification<RouteProbeReply>([](RouteProbeReply) {});
   spares_.erase(spare);

@@ -31,6 +31,12 @@ void StreamAppender::append_frames(SharedBytes frames, const StreamPosition& end
   send_append(pending_.back().batch);
 }
 
+uint64_t StreamAppender::get_sent_size() const {
+  // After a failure, the queue holds appends that were sent before.
+  const uint64_t queued_size = storage_ && failure_.empty() ? storage_->get_queued_size() : 0;
+  return get_pending_size() - std::min(get_pending_size(), queued_size);
+}
+
 Duration StreamAppender::get_oldest_pending_age() const {
   return pending_.empty() ? Duration{} : loop_.get_time() - pending_.front().start_time;
 }

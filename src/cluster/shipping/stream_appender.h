@@ -46,6 +46,8 @@ class StreamAppender {
   [[nodiscard]] uint64_t get_pending_size() const {
     return get_appended_tail().offset.value - durable_tail_.offset.value;
   }
+  // The pending size without the bytes that still wait for the link to storage.
+  [[nodiscard]] uint64_t get_sent_size() const;
   [[nodiscard]] Duration get_oldest_pending_age() const;
   // The last error of storage; empty once an append has succeeded again.
   [[nodiscard]] const std::string& get_failure() const { return failure_; }

@@ -90,9 +90,9 @@ class PrimaryInstance final : public ShipperHost {
         stream_(instance.value - 1),
         storage_(storage),
         relay_(process_.create_loop("receiver")),
-        shipper_(loop_, spares_, {{{"a", kInstanceCount}, {"b", 1}}, "a", instance}, {"b", 1}, settings,
+        shipper_(loop_, connections_, {{{"a", kInstanceCount}, {"b", 1}}, "a", instance}, {"b", 1}, settings,
                  *this),
-        ticker_(loop_, 5ms, [this] { shipper_.maintain_link(); }) {
+        ticker_(loop_, 5ms, [this] { shipper_.maintain_link(true); }) {
     shipper_.add_stream(stream_, recent_frames_);
   }
 
@@ -131,6 +131,7 @@ class PrimaryInstance final : public ShipperHost {
     return SharedBytes(std::move(bytes));
   }
   [[nodiscard]] ShipperState get_shipper_state(const std::string& /*site*/) const override { return {}; }
+  [[nodiscard]] const Shipper* find_synchronous_shipper() const override { return &shipper_; }
   void process_acknowledgement(const std::string& /*site*/, const Acknowledgement& acknowledgement) override {
     const auto end = write_times_.upper_bound(acknowledgement.streams[stream_].durable_offset);
     if (end != write_times_.begin()) max_latency_ = take_max_latency();
@@ -143,7 +144,7 @@ class PrimaryInstance final : public ShipperHost {
   MemoryStorage& storage_;
   Relay relay_;
   RecentFrames recent_frames_{{}};
-  SpareConnections spares_{loop_};
+  SiteConnections connections_{loop_, process_.create_loop("shipping"), "b"};
   Shipper shipper_;
   PeriodicTask ticker_;
   std::map<RedoOffset, TimePoint> write_times_;  // By the end of the frame.

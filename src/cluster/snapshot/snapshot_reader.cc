@@ -47,7 +47,8 @@ class SnapshotReader::Implementation {
 
   void post_state(const InstanceState& state) {
     loop_.post_task([this, state] {
-      if (std::exchange(left_fork_count_, state.left_fork_count) != state.left_fork_count && point_) {
+      if (std::exchange(abandoned_fork_count_, state.abandoned_fork_count) != state.abandoned_fork_count &&
+          point_) {
         reset_history(Epoch{point_->epoch.value + 1});
       }
       if (is_point_unprotected_ && !can_keep_unprotected_point(state)) reset_history(first_valid_epoch_);
@@ -58,11 +59,15 @@ class SnapshotReader::Implementation {
   [[nodiscard]] std::optional<CommitPoint> get_commit_point() const { return register_.get_commit_point(); }
   [[nodiscard]] uint64_t get_reset_count() const { return reset_count_; }
 
-  bool probe_health() {
+  bool probe_loop() {
     const TimePoint now = loop_.get_time();
     if (TimePoint expected = TimePoint::max(); probe_time_.compare_exchange_strong(expected, now))
       loop_.post_task([this] { probe_time_ = TimePoint::max(); });
-    return std::min(probe_time_.load(), first_failure_time_.load()) > now - settings_.fetch_timeout;
+    return probe_time_.load() > now - settings_.fetch_timeout;
+  }
+
+  bool probe_health() {
+    return probe_loop() && first_failure_time_.load() > loop_.get_time() - settings_.fetch_timeout;
   }
 
   void wait_for_commit_point(Scn minimum_scn, Duration timeout, CommitPointRegister::Callback callback) {
@@ -119,20 +124,21 @@ class SnapshotReader::Implementation {
   }
 
   void open_snapshot(Scn minimum_scn, Duration timeout, CommitPointRegister::Callback callback) {
-    wait_for_commit_point(minimum_scn, timeout,
-                          [this, deadline = loop_.get_time() + timeout,
-                           callback = std::move(callback)](Result<CommitPoint> point) mutable {
-                            if (point) point->registration = open_snapshots_.share_registration(point->scn);
-                            if (!point || point->registration) return callback(std::move(point));
-                            loop_.post_task([this, request = SnapshotRequest{point->scn, deadline,
-                                                                             std::move(callback)}]() mutable {
-                              request_registration(std::move(request));
-                            });
-                          });
+    wait_for_commit_point(
+        minimum_scn, timeout,
+        [this, deadline = loop_.get_time() + timeout,
+         callback = std::move(callback)](Result<CommitPoint> point) mutable {
+          if (point) point->registration = open_snapshots_.share_registration(point->scn, loop_.get_time());
+          if (!point || point->registration) return callback(std::move(point));
+          loop_.post_task(
+              [this, request = SnapshotRequest{point->scn, deadline, std::move(callback)}]() mutable {
+                request_registration(std::move(request));
+              });
+        });
   }
 
   std::shared_ptr<const void> register_snapshot(const CommitPoint& snapshot) {
-    auto [handle, is_first] = open_snapshots_.register_snapshot(snapshot.scn, false);
+    auto [handle, is_first] = open_snapshots_.register_snapshot(snapshot.scn, std::nullopt);
     if (is_first) loop_.post_task([this] { registration_timer_->start_after(kRegistrationInterval); });
     return handle;
   }
@@ -242,7 +248,7 @@ class SnapshotReader::Implementation {
     registration_timer_->start_after(kRegistrationInterval);
     std::optional<CommitPoint> point = get_commit_point();
     if (!point || point->scn != registered_scn) return;
-    point->registration = open_snapshots_.register_snapshot(registered_scn, true).handle;
+    point->registration = open_snapshots_.register_snapshot(registered_scn, loop_.get_time()).handle;
     for (SnapshotRequest& request : std::exchange(snapshot_requests_, {})) {
       if (request.minimum_scn <= registered_scn) {
         request.callback(*point);
@@ -483,7 +489,7 @@ class SnapshotReader::Implementation {
   std::unique_ptr<RpcClient> storage_client_;
   std::optional<CommitPoint> start_watermark_;
   bool has_passed_start_watermark_ = false;
-  uint64_t left_fork_count_ = 0;
+  uint64_t abandoned_fork_count_ = 0;
   bool lists_pages_ = false;
   bool has_waiters_ = false;
   std::vector<Scn> snapshot_scns_;
@@ -536,6 +542,8 @@ void SnapshotReader::open_snapshot(Scn minimum_scn, Duration timeout,
                                    std::function<void(Result<CommitPoint>)> callback) {
   implementation_->open_snapshot(minimum_scn, timeout, std::move(callback));
 }
+
+bool SnapshotReader::probe_loop() { return implementation_->probe_loop(); }
 
 bool SnapshotReader::probe_health() { return implementation_->probe_health(); }
 

@@ -39,6 +39,8 @@ class SnapshotReader final : public SnapshotSource {
   void fetch_values(std::vector<ValueReference> references, const CommitPoint& snapshot,
                     std::function<void(Result<std::vector<SharedBytes>>)> callback) override;
   [[nodiscard]] std::shared_ptr<const void> register_snapshot(const CommitPoint& snapshot) override;
+  // False if the loop has not run the probe of an earlier call within `fetch_timeout`.
+  [[nodiscard]] bool probe_loop() override;
   // Like wait_for_commit_point, but the applier has registered the result, so no pause or partition of this
   // instance can lose its versions. Thread-safe.
   void open_snapshot(Scn minimum_scn, Duration timeout, std::function<void(Result<CommitPoint>)> callback);
@@ -46,8 +48,8 @@ class SnapshotReader final : public SnapshotSource {
   // Increases whenever a commit point that this reader had published may have left the history: by a cut, or
   // because a primary instance lost its membership. Thread-safe.
   [[nodiscard]] uint64_t get_reset_count() const;
-  // False if subscriptions to the applier have failed for `fetch_timeout`, or if the loop has not run the
-  // probe of an earlier call within that time. Thread-safe.
+  // False if subscriptions to the applier have failed for `fetch_timeout`, or if probe_loop fails.
+  // Thread-safe.
   [[nodiscard]] bool probe_health();
 
  private:

@@ -15,8 +15,7 @@ struct ReaderSite : TestSite {
   explicit ReaderSite(SiteRole role, uint64_t seed = 1, const SnapshotSettings& settings = {},
                       const ApplierSettings& applier_settings = make_small_settings())
       : TestSite(role, applier_settings, seed),
-        reader(environment.create_process(kReaderHost), {.site = "a", .instance = kReaderHost.instance},
-               settings) {
+        reader(reader_process, {.site = "a", .instance = kReaderHost.instance}, settings) {
     view.members = {{kReaderHost.instance, {1}}};
     on_view_changed = [this] { reader.update_state({view}); };
     distribute_view();
@@ -55,6 +54,10 @@ struct ReaderSite : TestSite {
     return is_expected_page(get_object_bytes(version->page).data(), page_id, scn);
   }
 
+  SimulatedProcess& reader_process = environment.create_process(kReaderHost);
+  // Responds to probes, like the applier of any instance without that role.
+  Applier idle_applier{
+      reader_process, {.site = "a", .instance = kReaderHost.instance}, make_small_settings()};
   SnapshotReader reader;
 };
 
@@ -103,11 +106,12 @@ class LongSnapshotTest : public testing::Test {
  protected:
   static constexpr uint64_t kPageCount = 300;
 
-  void open_snapshot(uint64_t version_store_size, const SnapshotSettings& settings = {}, Duration age = 1s) {
-    ApplierSettings applier_settings = TestSite::make_small_settings();
-    applier_settings.version_history_size = kMebibyte;
+  LongSnapshotTest() { applier_settings.version_history_size = kMebibyte; }
+
+  void open_snapshot(uint64_t version_store_size, const SnapshotSettings& settings = {}, Duration age = 1s,
+                     SiteRole role = SiteRole::kStandby) {
     applier_settings.version_store_size = version_store_size;
-    site.emplace(SiteRole::kStandby, 1, settings, applier_settings);
+    site.emplace(role, seed, settings, applier_settings);
     for (uint64_t page_id = 0; page_id < kPageCount; ++page_id) site->commit_pages(0, {page_id});
     site->commit_and_wait({0});
     snapshot = site->open_snapshot().value();
@@ -123,6 +127,8 @@ class LongSnapshotTest : public testing::Test {
     ASSERT_TRUE(site->wait_until_checkpointed(site->last_scn));
   }
 
+  uint64_t seed = 1;
+  ApplierSettings applier_settings = TestSite::make_small_settings();
   std::optional<ReaderSite> site;
   CommitPoint snapshot;
   std::shared_ptr<const void> registration;
@@ -160,18 +166,89 @@ TEST_F(LongSnapshotTest, SurvivesAPartitionOfItsReaderRightAfterItsStart) {
   }
 }
 
-TEST_F(LongSnapshotTest, PromotionEndsOnlyTheRegistrationOfADisconnectedReader) {
-  for (const bool closes_connection : {false, true}) {
+TEST_F(LongSnapshotTest, PromotionEndsOnlyTheRegistrationOfADeadReader) {
+  for (const bool is_dead : {false, true}) {
     open_snapshot(kGibibyte);
-    Network& network = site->environment.get_network();
-    if (closes_connection) network.reset_connections(kReaderHost, kFirstApplierHost);
-    // The cut would otherwise hold back the end of the connection.
-    site->scheduler.run_for(1ms);
-    network.cut_link(kReaderHost, kFirstApplierHost);
+    if (is_dead) {
+      site->reader_process.crash_process();
+    } else {
+      site->environment.get_network().cut_link(kReaderHost, kFirstApplierHost);
+    }
     site->scheduler.run_for(1s);
     site->change_epoch(SiteRole::kPrimary, site->storage.tails);
     site->scheduler.run_for(11s);
-    EXPECT_EQ(site->get_status().oldest_snapshot_scn, closes_connection ? kMaxScn : snapshot.scn);
+    EXPECT_EQ(site->get_status().oldest_snapshot_scn, is_dead ? kMaxScn : snapshot.scn);
+  }
+}
+
+// TCP closes a connection whose receive window stays full.
+TEST_F(LongSnapshotTest, SurvivesAPauseThatClosesItsConnectionOnAPrimary) {
+  for (const SiteRole initial_role : {SiteRole::kPrimary, SiteRole::kStandby}) {
+    open_snapshot(kGibibyte, {}, 1s, initial_role);
+    site->reader_process.pause_process();
+    site->environment.get_network().reset_connections(kReaderHost, kFirstApplierHost);
+    site->scheduler.run_for(1s);
+    if (initial_role == SiteRole::kStandby) site->change_epoch(SiteRole::kPrimary, site->storage.tails);
+    site->scheduler.run_for(30s);
+    overwrite_history();
+    site->reader_process.resume_process();
+    site->commit_and_wait({0});
+    site->scheduler.run_for(30s);
+    EXPECT_EQ(site->compare_pages(kPageCount, snapshot.scn), 0);
+    EXPECT_EQ(site->reader.get_reset_count(), 0);
+  }
+}
+
+TEST_F(LongSnapshotTest, PrimaryEndsTheRegistrationOfAReaderThatDiesDuringItsPause) {
+  open_snapshot(kGibibyte, {}, 1s, SiteRole::kPrimary);
+  site->reader_process.pause_process();
+  site->environment.get_network().reset_connections(kReaderHost, kFirstApplierHost);
+  site->scheduler.run_for(30s);
+  EXPECT_EQ(site->get_status().oldest_snapshot_scn, snapshot.scn);
+  site->reader_process.crash_process();
+  site->scheduler.run_for(17s);
+  EXPECT_EQ(site->get_status().oldest_snapshot_scn, kMaxScn);
+}
+
+TEST_F(LongSnapshotTest, SurvivesHandoffsDuringAPauseOfItsReader) {
+  for (const SiteRole role : {SiteRole::kPrimary, SiteRole::kStandby}) {
+    open_snapshot(kGibibyte, {}, 6s, role);
+    site->reader_process.pause_process();
+    // The last handoff changes only the token.
+    for (const uint32_t instance : {2, 1, 1}) {
+      site->assign_applier({instance});
+      overwrite_history();
+      site->scheduler.run_for(15s);
+      ASSERT_EQ(site->compare_pages(kPageCount, snapshot.scn), 0);
+    }
+    registration.reset();
+    site->reader_process.resume_process();
+    site->scheduler.run_for(2s);
+    EXPECT_EQ(site->get_status().oldest_snapshot_scn, kMaxScn);
+    EXPECT_TRUE(site->storage.registrations.empty());
+  }
+}
+
+TEST_F(LongSnapshotTest, SuccessorEndsTheRegistrationOfADeadReader) {
+  for (const SiteRole role : {SiteRole::kPrimary, SiteRole::kStandby}) {
+    open_snapshot(kGibibyte, {}, 6s, role);
+    site->reader_process.crash_process();
+    site->assign_applier({2});
+    site->scheduler.run_for(1s);
+    EXPECT_EQ(site->get_status().oldest_snapshot_scn, snapshot.scn);
+    site->scheduler.run_for(10s);
+    EXPECT_EQ(site->get_status().oldest_snapshot_scn, kMaxScn);
+  }
+}
+
+TEST_F(LongSnapshotTest, RunningReaderWithoutMembershipKeepsItsRegistrationOnlyOnAStandby) {
+  for (const SiteRole role : {SiteRole::kPrimary, SiteRole::kStandby}) {
+    open_snapshot(kGibibyte, {}, 6s, role);
+    site->on_view_changed = nullptr;
+    site->reader.update_state({});
+    site->assign_applier({2});
+    site->scheduler.run_for(11s);
+    EXPECT_EQ(site->get_status().oldest_snapshot_scn, role == SiteRole::kPrimary ? kMaxScn : snapshot.scn);
   }
 }
 
@@ -191,6 +268,24 @@ TEST(SnapshotReaderTest, SnapshotDuringAHandoffStartsAtTheFirstCommitPointOfTheS
   }
 }
 
+TEST(SnapshotReaderTest, NewSnapshotSharesNoRegistrationOfASilentApplier) {
+  ReaderSite site(SiteRole::kStandby);
+  site.commit_and_wait({1});
+  const CommitPoint open_snapshot = site.open_snapshot().value();
+  site.environment.get_network().cut_link(kFirstApplierHost, kReaderHost);
+  site.commit_pages(0, {1}, {1});
+  site.append_heartbeats();
+  ASSERT_TRUE(site.wait_until_checkpointed(site.last_scn));
+  site.scheduler.run_for(100ms);
+  ASSERT_EQ(site.reader.get_commit_point()->scn, open_snapshot.scn);
+  std::optional<CommitPoint> snapshot;
+  site.reader.open_snapshot({}, TestSite::kTimeout,
+                            [&](const Result<CommitPoint>& point) { snapshot = point.value(); });
+  site.assign_applier({2});
+  ASSERT_TRUE(site.scheduler.run_until([&] { return snapshot.has_value(); }, TestSite::kTimeout));
+  EXPECT_TRUE(site.fetch_pages({{1}}, *snapshot));
+}
+
 TEST(SnapshotReaderTest, CutOffReaderOpensOnlyARegisteredSnapshot) {
   ReaderSite site(SiteRole::kStandby);
   site.commit_and_wait({1});
@@ -203,17 +298,50 @@ TEST(SnapshotReaderTest, CutOffReaderOpensOnlyARegisteredSnapshot) {
 }
 
 TEST_F(LongSnapshotTest, SurvivesHandoffsUnderLoad) {
-  open_snapshot(kGibibyte);
-  site->scheduler.run_for(ApplierSettings().long_snapshot_age);
-  for (int handoff_count = 1; handoff_count <= 12; ++handoff_count) {
-    for (int round = 0; round < 10 * handoff_count; ++round) {
-      site->commit_random_records(1, kPageCount, 3);
-      site->scheduler.run_for(2ms);
+  for (seed = 1; seed <= 10; ++seed) {
+    open_snapshot(kGibibyte);
+    site->scheduler.run_for(ApplierSettings().long_snapshot_age);
+    for (int handoff_count = 1; handoff_count <= 12; ++handoff_count) {
+      for (int round = 0; round < 10 * handoff_count; ++round) {
+        site->commit_random_records(1, kPageCount, 3);
+        site->scheduler.run_for(2ms);
+      }
+      site->assign_applier({3 - site->view.applier.instance.value});
+      site->commit_and_wait({0});
+      ASSERT_EQ(site->compare_pages(kPageCount, snapshot.scn), 0)
+          << "seed=" << seed << " handoff_count=" << handoff_count;
     }
-    site->assign_applier({3 - site->view.applier.instance.value});
-    site->commit_and_wait({0});
-    ASSERT_EQ(site->compare_pages(kPageCount, snapshot.scn), 0) << "handoff_count=" << handoff_count;
   }
+}
+
+// The successor reads the formats from redo, or from the handoff log if `waits_for_log`.
+TEST_F(LongSnapshotTest, SurvivesAHandoffRightAfterFormats) {
+  applier_settings.worker_count = 1;
+  applier_settings.cache_size = applier_settings.version_history_size = 32 * kMebibyte;
+  applier_settings.min_bulk_format_size = kPageSize;
+  applier_settings.checkpoint_redo_size = kMebibyte;
+  applier_settings.io_page_count = 128;  // No page write is due, which would wait for the copies.
+  for (const bool waits_for_log : {false, true}) {
+    open_snapshot(kGibibyte, {}, 6s);
+    for (uint64_t page_id = 0; page_id < kPageCount; ++page_id) site->commit_pages(0, {page_id}, {page_id});
+    site->append_heartbeats();
+    const Scn& stored_scn =
+        waits_for_log ? site->storage.handoff_scn : site->storage.checkpoint.page_scn_limit;
+    ASSERT_TRUE(site->scheduler.run_until(
+        [&] { return stored_scn.value > snapshot.scn.value + kPageCount * 2 / 3; }, TestSite::kTimeout));
+    site->assign_applier({2});
+    site->commit_and_wait({0});
+    EXPECT_EQ(site->compare_pages(kPageCount, snapshot.scn), 0) << "waits_for_log=" << waits_for_log;
+  }
+}
+
+TEST_F(LongSnapshotTest, SuccessorCopiesVersionsAtOnceIfNoStoredPageIsNewerThanTheSnapshot) {
+  open_snapshot(kGibibyte, {}, 6s);
+  site->assign_applier({2});
+  ASSERT_TRUE(site->wait_until_checkpointed(site->commit_and_wait({1}).scn));
+  site->assign_applier({1});
+  site->commit_and_wait({0});
+  EXPECT_EQ(site->compare_pages(kPageCount, snapshot.scn), 0);
 }
 
 // The merge of a buffered change replaces a version and writes the page at once.

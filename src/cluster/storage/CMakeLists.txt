@@ -1,1 +1,2 @@
-redoguard_add_component(storage DEPENDS redoguard_protocol TEST_DEPENDS redoguard_simulated_environment)
+redoguard_add_component(storage TEST_SHARDS 4 SUBDIRECTORIES files redo pages integrity retention membership
+  DEPENDS redoguard_control TEST_DEPENDS redoguard_simulated_environment)

@@ -1,5 +1,9 @@
 #include "cluster/storage/control_record.h"
 
+#include <bit>
+
+#include "cluster/storage/pages/page_scn_index.h"
+
 namespace redoguard::storage {
 
 StreamIndex ControlRecord::get_stream_count() const {
@@ -67,6 +71,16 @@ Result<> ControlRecord::check_site_update(const SiteRecord& record, uint64_t max
   return {};
 }
 
+std::vector<StreamPosition> sample_boundaries(const std::vector<StreamPosition>& boundaries) {
+  if (boundaries.size() <= kMaxStoredBoundaryCount) return boundaries;
+  // A power of two, so that a second sample keeps the spacing even.
+  const size_t stride = std::bit_ceil((boundaries.size() - 2) / (kMaxStoredBoundaryCount - 1) + 1);
+  std::vector<StreamPosition> samples;
+  for (size_t index = 0; index + 1 < boundaries.size(); index += stride) samples.push_back(boundaries[index]);
+  samples.push_back(boundaries.back());
+  return samples;
+}
+
 Task<ControlRecord> ControlFile::load_record(const std::vector<DiskFile>& files) {
   std::optional<Envelope> envelope = co_await file_.load_record();
   if (envelope) {
@@ -76,13 +90,17 @@ Task<ControlRecord> ControlFile::load_record(const std::vector<DiskFile>& files)
                         encode_value(std::array<Scn, 2>{});
     }
     if (envelope->header.format_version <= 3) envelope->body += encode_value(PageScnLogPosition{});
+    if (envelope->header.format_version <= 4) envelope->body += encode_value(uint64_t{0});
     Result<ControlRecord> record = decode_value<ControlRecord>(envelope->body);
     if (!record || record->boundaries.size() != kMaxStreamCount || record->segment_size == 0 ||
         record->data_file_size < kPageSize || record->container_slot_count == 0 ||
         std::ranges::any_of(record->boundaries, &std::vector<StreamPosition>::empty)) {
       disk_.terminate_process("malformed control record");
     }
-    if (envelope->header.format_version != kFormatVersion) co_await write_record(*record);
+    const bool discards_page_scns = std::ranges::count(files, kDiscardRequestFileName, &DiskFile::name) != 0;
+    if (discards_page_scns) record->unchecked_pages_id = generate_unchecked_pages_id(disk_.get_loop());
+    if (discards_page_scns || envelope->header.format_version != kFormatVersion)
+      co_await write_record(*record);
     co_return std::move(*record);
   }
   for (const DiskFile& file : files) {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/storage/page_scn_log.h"
-#include "cluster/storage/record_file.h"
+#include "cluster/storage/files/record_file.h"
+#include "cluster/storage/pages/page_scn_log.h"
 #include "cluster/storage/storage_settings.h"
 #include "common/protocol/storage_messages.h"
 
@@ -18,12 +18,16 @@ struct Erasure {
   bool discards_pages = false;
 };
 
+[[nodiscard]] inline uint64_t generate_unchecked_pages_id(EventLoop& loop) {
+  return std::max<uint64_t>(loop.generate_random(), 1);
+}
+
 struct ControlRecord {
   uint64_t segment_size = 0;
   uint64_t data_file_size = 0;
   SiteRecord site;
   Checkpoint checkpoint;
-  std::vector<std::vector<StreamPosition>> boundaries;  // RedoStream::get_boundaries of all 8 streams.
+  std::vector<std::vector<StreamPosition>> boundaries;  // Of all 8 streams; see sample_boundaries.
   std::optional<Erasure> erasure;
   // Version 1 ends here.
   uint32_t container_slot_count = 0;
@@ -32,6 +36,8 @@ struct ControlRecord {
   Scn page_deletion_scn;  // See StorageStatus for both.
   // Versions 2 and 3 end here.
   PageScnLogPosition page_scn_log_position;  // Covers the page writes before the checkpoint.
+  // Version 4 ends here.
+  uint64_t unchecked_pages_id = 0;  // See StorageStatus.
 
   [[nodiscard]] std::optional<StreamPosition> find_erasure_end(StreamIndex stream) const {
     return erasure && stream < erasure->ends.size() ? erasure->ends[stream] : std::nullopt;
@@ -46,6 +52,12 @@ struct ControlRecord {
   [[nodiscard]] Result<> check_site_update(const SiteRecord& record, uint64_t max_size) const;
 };
 
+inline constexpr size_t kMaxStoredBoundaryCount = 256;
+
+// At most kMaxStoredBoundaryCount of `boundaries`, evenly spaced, with the first and the last. The others
+// would only refine the recycling after a restart, and the record is written many times a second.
+[[nodiscard]] std::vector<StreamPosition> sample_boundaries(const std::vector<StreamPosition>& boundaries);
+
 // The stored control record. Calls must not overlap.
 class ControlFile {
  public:
@@ -55,14 +67,15 @@ class ControlFile {
         file_(disk, "control", settings.max_control_record_size, kFormatVersion) {}
 
   // `files` lists the directory. Returns the record of an empty site if the directory is new, and ends the
-  // process if the record is damaged or lost. Stores a record of an older version in the current one.
+  // process if the record is corrupt or lost. Stores a record of an older version in the current one, and
+  // a new unchecked_pages_id if the operator has requested that the page SCNs be discarded.
   Task<ControlRecord> load_record(const std::vector<DiskFile>& files);
   // Writes both copies durably. Removes boundaries from `record` if it does not fit otherwise.
   Task<> write_record(ControlRecord& record);
   [[nodiscard]] uint64_t get_max_site_record_size() const { return file_.get_max_body_size() / 2; }
 
  private:
-  static constexpr uint32_t kFormatVersion = 4;
+  static constexpr uint32_t kFormatVersion = 5;
 
   DiskClient& disk_;
   const StorageSettings& settings_;

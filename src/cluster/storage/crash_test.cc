@@ -134,7 +134,7 @@ class CrashWorkload {
     attempted_.checkpoint_scn = checkpoint_start_.scn;
     const bool is_written = confirm_step(site_.send_request(
         WriteCheckpoint{view_.applier.token, {checkpoint_start_.scn, {checkpoint_start_, {}}}}));
-    if (!is_written || !site_.send_request(ReleaseRedo{{cut_end_.offset, {}}})) return false;
+    if (!is_written || !site_.send_request(make_standby_hold(cut_end_.offset))) return false;
     site_.scheduler.run_for(150ms);
     return true;
   }
@@ -157,7 +157,7 @@ class CrashWorkload {
   void check_state() {
     const auto status = site_.send_request(GetStorageStatus{});
     if (!status) return;
-    EXPECT_EQ(status->damage, "");
+    EXPECT_EQ(status->corruptions.get_description(), "");
     const auto check_value = [](auto actual, auto& confirmed, auto& attempted) {
       EXPECT_THAT(actual, testing::AnyOf(confirmed, attempted));
       confirmed = attempted = actual;

@@ -1,4 +1,4 @@
-#include "cluster/storage/page_scn_table.h"
+#include "cluster/storage/pages/page_scn_table.h"
 #include "cluster/storage/test_fixture.h"
 
 namespace redoguard::storage {

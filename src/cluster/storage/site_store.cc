@@ -1,17 +1,19 @@
 #include "cluster/storage/site_store.h"
 
-#include "cluster/storage/format_search.h"
-#include "cluster/storage/segment_migration.h"
+#include "cluster/storage/integrity/format_search.h"
+#include "cluster/storage/redo/segment_migration.h"
 #include "common/base/mutation.h"
 
 namespace redoguard::storage {
 
 SiteStore::SiteStore(DiskClient& disk, EventLoop& checksum_loop, PageService& pages, Membership& membership,
-                     const StorageSettings& settings, std::function<void()> on_tail_change)
+                     CorruptionRegistry& corruption_registry, const StorageSettings& settings,
+                     std::function<void(bool has_records)> on_tail_change)
     : settings_(settings),
       disk_(disk),
       pages_(pages),
       membership_(membership),
+      corruption_registry_(corruption_registry),
       control_file_(disk, settings),
       segments_(disk, settings),
       redo_context_{settings,
@@ -23,7 +25,8 @@ SiteStore::SiteStore(DiskClient& disk, EventLoop& checksum_loop, PageService& pa
                     [this] { flush_scheduler_.schedule_writes(); },
                     std::move(on_tail_change)},
       flush_scheduler_(redo_context_, streams_),
-      retention_(settings, streams_),
+      holds_(disk, control_, corruption_registry_),
+      retention_(settings, control_, streams_),
       value_retention_(settings, segments_.get_map()),
       tail_recorder_(disk, control_.site.configuration.database_id, [this] {
         std::vector<StreamPosition> tails;
@@ -67,6 +70,9 @@ Task<> SiteStore::recover_site() {
     return find_formatted_pages(control_, readers_, recovery_end_scn, std::move(page_ids));
   });
   co_await finish_erasure();
+  co_await corruption_registry_.load_corruptions();
+  remove_obsolete_corruptions();
+  co_await holds_.load_backup_holds();
   co_await reclaim_space();
   update_page_writer();
 }
@@ -87,7 +93,8 @@ Task<> SiteStore::store_control_record(ControlRecord record) {
     record.page_scn_log_position = co_await pages_.flush_page_scns();
   }
   for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
-    if (!record.find_erasure_end(stream)) record.boundaries[stream] = streams_[stream].get_boundaries();
+    if (!record.find_erasure_end(stream))
+      record.boundaries[stream] = sample_boundaries(streams_[stream].get_boundaries());
   }
   record.slot_count = segments_.get_durable_slot_count();
   co_await control_file_.write_record(record);
@@ -95,6 +102,11 @@ Task<> SiteStore::store_control_record(ControlRecord record) {
   pages_.set_page_deletion_scn(control_.page_deletion_scn);
   // A rewind writes older versions of pages from before the checkpoint.
   pages_.set_checkpoint_scn(control_.site.role == SiteRole::kEmpty ? Scn{} : control_.checkpoint.scn);
+  remove_obsolete_corruptions();
+}
+
+void SiteStore::remove_obsolete_corruptions() {
+  if (!corruption_registry_.is_empty()) corruption_registry_.remove_obsolete_corruptions(get_status());
 }
 
 // Also repairs both copies of the tail record and the control record.
@@ -106,7 +118,6 @@ Task<> SiteStore::finish_erasure() {
     if (!end) continue;
     streams_[stream].set_extent(control_.boundaries[stream], *end);
     if (*end == streams_[stream].get_start()) segments_.get_allocator().discard_spares();
-    retention_.set_release({});
     value_retention_.forget_releases();
     recycled_ends_[stream] = {};
   }
@@ -121,17 +132,20 @@ Task<> SiteStore::finish_erasure() {
   if (control_.erasure && control_.erasure->discards_pages) co_await pages_.discard_pages();
   co_await tail_recorder_.overwrite_tails();
   co_await store_control_record(record);
+  holds_.reset_site_holds();
+  holds_.reset_void_export_hold();
 }
 
 StorageStatus SiteStore::get_status() const {
   const PageStatus& page_status = pages_.get_status();
   StorageStatus status{membership_.get_view(),    {},
                        control_.get_checkpoint(), page_status.page_limit,
-                       free_disk_size_,           page_status.damage,
+                       free_disk_size_,           corruption_registry_.summarize_corruptions(),
                        control_.deletion_scn};
-  status.has_lost_page_scns = page_status.has_incomplete_index;
-  status.has_seeding_peer = retention_.has_seeding_peer();
+  status.holds = holds_.list_holds();
   status.page_deletion_scn = control_.page_deletion_scn;
+  status.repaired_page_count = page_status.repaired_page_count;
+  status.unchecked_pages_id = control_.unchecked_pages_id;
   for (StreamIndex stream = 0; stream < control_.get_stream_count(); ++stream) {
     status.streams.push_back({streams_[stream].get_start(), streams_[stream].get_tail()});
   }
@@ -183,19 +197,23 @@ Task<Result<StorageStatus>> SiteStore::execute_request(UpdateSiteRecord request)
   ControlRecord record = control_;
   record.site = std::move(request.record);
   ++record.site.revision;
+  source_guard_.handle_record_change(record.site);
   const bool changes_page_writer =
       record.site.role == SiteRole::kEmpty || control_.site.role == SiteRole::kEmpty;
   // The appends end before the view changes, so whoever sees the new role or epoch also sees final tails.
   // An empty site's appends use the revision as their token, so each update fences them.
-  if (changes_page_writer || record.site.role != control_.site.role ||
-      record.site.configuration.epoch != control_.site.configuration.epoch) {
+  const bool fences_appends = changes_page_writer || record.site.role != control_.site.role ||
+                              record.site.configuration.epoch != control_.site.configuration.epoch;
+  if (fences_appends) {
     redo_context_.are_appends_suspended = true;
     co_await wait_for_appends();
     value_retention_.forget_releases();
   }
   co_await store_control_record(record);
+  if (fences_appends) holds_.reset_void_export_hold();
   redo_context_.are_appends_suspended = false;
   membership_.set_record(control_.site);
+  remove_obsolete_corruptions();
   if (changes_page_writer) co_await pages_.wait_for_writes();
   co_return get_status();
 }
@@ -209,10 +227,10 @@ Task<Result<>> SiteStore::check_truncation(StreamIndex stream, StreamPosition en
                          "the checkpoint is past the new end: thread={} end_scn={} checkpoint_scn={}",
                          stream + 1, end.scn, checkpoint.scn);
   }
-  // Recycled or damaged redo cannot be compared.
+  // Recycled or corrupt redo cannot be compared.
   const ReadFrames read{stream, end.offset, 1, FrameLayout::kWithoutValues};
-  StreamPosition damage_start;
-  const Result<FrameRange> next = co_await readers_[stream].read_frames(read, damage_start);
+  StreamPosition corruption_start;
+  const Result<FrameRange> next = co_await readers_[stream].read_frames(read, corruption_start);
   if (next ? load_unaligned<FrameHeader>(next->frames.data()).previous_checksum != end.checksum
            : next.error().code == ErrorCode::kInvalidArgument) {
     co_return make_error(ErrorCode::kCorruption,
@@ -270,7 +288,13 @@ Task<Result<EmptyResponse>> SiteStore::execute_request(ResetStreams request) {
   ControlRecord record = control_;
   record.checkpoint = request.checkpoint;
   record.erasure.emplace().discards_pages = request.discards_pages;
-  if (request.discards_pages) record.deletion_scn = record.page_deletion_scn = {};
+  if (request.discards_pages) {
+    record.deletion_scn = record.page_deletion_scn = {};
+    record.unchecked_pages_id = request.unchecked_pages_id;
+  } else if (record.unchecked_pages_id != 0 && record.unchecked_pages_id != request.unchecked_pages_id) {
+    // A rewind may have replaced some of the outdated pages.
+    record.unchecked_pages_id = generate_unchecked_pages_id(disk_.get_loop());
+  }
   record.deletion_scn = std::max(record.deletion_scn, request.deletion_scn);
   // The source of a seed has deleted no page above the checkpoint.
   record.page_deletion_scn =
@@ -354,7 +378,7 @@ Task<Result<Checkpoint>> SiteStore::execute_request(ReadCheckpoint request) {
   co_return control_.get_checkpoint();
 }
 
-Task<Result<StoredRanges>> SiteStore::execute_request(ReleaseValues request) {
+Task<Result<EmptyResponse>> SiteStore::execute_request(ReleaseValues request) {
   const SiteRecord& site = control_.site;
   Result<> validity = check_page_token(request.applier_token);
   if (validity && (site.role < SiteRole::kStandby || request.epoch != site.configuration.epoch ||
@@ -367,12 +391,7 @@ Task<Result<StoredRanges>> SiteStore::execute_request(ReleaseValues request) {
   if (validity) validity = value_retention_.add_release(std::move(request), control_.checkpoint.scn);
   if (!validity) co_return tl::unexpected(validity.error());
   co_await reclaim_space();
-  StoredRanges stored;
-  for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
-    std::ranges::copy(segments_.get_map().list_segments({stream, {}, streams_[stream].get_start().offset}),
-                      std::back_inserter(stored.ranges));
-  }
-  co_return stored;
+  co_return EmptyResponse{};
 }
 
 Task<Result<EmptyResponse>> SiteStore::execute_request(WriteSegment request) {
@@ -399,6 +418,16 @@ Task<Result<EmptyResponse>> SiteStore::execute_request(WriteSegment request) {
                        start);
 }
 
+Task<Result<EmptyResponse>> SiteStore::execute_request(RecordPageMismatch request) {
+  if (request.token == FencingToken{} || request.token != membership_.get_view().applier.token)
+    co_return make_error(ErrorCode::kFenced, "the token is not the applier's");
+  const Result<Corruption> corruption = make_mismatch_corruption(std::move(request.mismatch));
+  if (!corruption) co_return tl::unexpected(corruption.error());
+  corruption_registry_.record_corruption(*corruption);
+  co_await corruption_registry_.wait_until_durable();
+  co_return EmptyResponse{};
+}
+
 Task<Result<>> SiteStore::rewrite_bytes(uint64_t truncation_count, ValuePosition position, ByteSpan bytes) {
   if (truncation_count != streams_[position.stream].get_truncation_count())
     co_return make_error(ErrorCode::kConflict, "the thread was truncated during the repair");
@@ -421,27 +450,21 @@ Task<Result<>> SiteStore::rewrite_bytes(uint64_t truncation_count, ValuePosition
   co_return Result<>();
 }
 
-Result<EmptyResponse> SiteStore::release_redo(ReleaseRedo request) {
-  if (request.offsets.size() != control_.get_stream_count()) {
-    return make_error(ErrorCode::kInvalidArgument, "offset_count={} does not match thread_count={}",
-                      request.offsets.size(), control_.get_stream_count());
-  }
-  retention_.set_release(std::move(request));
-  return EmptyResponse{};
-}
-
 Task<> SiteStore::delete_unneeded_segments(uint64_t missing_size) {
-  if (retention_.advance_starts(control_, missing_size)) co_await store_control_record(control_);
+  holds_.release_expired_holds();
+  const bool has_advanced = retention_.advance_starts(holds_.list_holds(), missing_size);
+  if (has_advanced) co_await store_control_record(control_);
   for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
     const RedoOffset start = control_.boundaries[stream].front().offset;
     const StreamRange range{stream, std::exchange(recycled_ends_[stream], start), start};
     co_await segments_.delete_segments_without_values(range);
   }
   // Deleting pages ahead of another site ends its seed, so that waits until the disk is full.
+  const std::vector<RetentionHold> holds = holds_.list_holds();
   const Scn page_retention_scn =
-      retention_.get_retention_scn(control_, membership_.get_view().is_disk_full ? missing_size : 0);
+      retention_.get_retention_scn(holds, missing_size > 0 && membership_.get_view().is_disk_full);
   ValueRetention::Deletion deletion = value_retention_.select_deletion(
-      control_, retention_.get_retention_scn(control_, missing_size), page_retention_scn);
+      control_, retention_.get_retention_scn(holds, missing_size > 0), page_retention_scn);
   if (!deletion.pages.empty()) pages_.delete_pages({deletion.scn, std::move(deletion.pages)});
   if (deletion.segments.empty()) co_return;
   // Stored first, or a rewind after a crash could bring back rows whose values are gone.

@@ -1,12 +1,13 @@
 #pragma once
 
-#include "cluster/storage/flush_scheduler.h"
-#include "cluster/storage/frame_reader.h"
-#include "cluster/storage/membership.h"
-#include "cluster/storage/page_service.h"
-#include "cluster/storage/redo_retention.h"
-#include "cluster/storage/tail_recorder.h"
-#include "cluster/storage/value_retention.h"
+#include "cluster/storage/membership/membership.h"
+#include "cluster/storage/pages/page_service.h"
+#include "cluster/storage/redo/flush_scheduler.h"
+#include "cluster/storage/redo/frame_reader.h"
+#include "cluster/storage/redo/tail_recorder.h"
+#include "cluster/storage/retention/redo_retention.h"
+#include "cluster/storage/retention/retention_holds.h"
+#include "cluster/storage/retention/value_retention.h"
 #include "common/protocol/early_shipping_messages.h"
 
 namespace redoguard::storage {
@@ -16,7 +17,8 @@ class SiteStore {
  public:
   // `on_tail_change` runs whenever a stream has more durable frames.
   SiteStore(DiskClient& disk, EventLoop& checksum_loop, PageService& pages, Membership& membership,
-            const StorageSettings& settings, std::function<void()> on_tail_change);
+            CorruptionRegistry& corruption_registry, const StorageSettings& settings,
+            std::function<void(bool has_records)> on_tail_change);
 
   // Calls of the methods that return a task must not overlap.
   Task<> recover_site();
@@ -27,16 +29,16 @@ class SiteStore {
   Task<Result<StorageStatus>> execute_request(BeginCopy request);
   Task<Result<EmptyResponse>> execute_request(WriteCheckpoint request);
   Task<Result<Checkpoint>> execute_request(ReadCheckpoint request);
-  Task<Result<StoredRanges>> execute_request(ReleaseValues request);
+  Task<Result<EmptyResponse>> execute_request(ReleaseValues request);
   Task<Result<EmptyResponse>> execute_request(WriteSegment request);
-  // Replaces damaged bytes. kConflict unless the stream still has `truncation_count`, because the position
+  Task<Result<EmptyResponse>> execute_request(RecordPageMismatch request);
+  // Replaces corrupt bytes. kConflict unless the stream still has `truncation_count`, because the position
   // may then belong to another history.
   Task<Result<>> rewrite_bytes(uint64_t truncation_count, ValuePosition position, ByteSpan bytes);
   // Measures the free space and deletes the segments that nobody needs.
   Task<> reclaim_space();
 
-  Result<EmptyResponse> release_redo(ReleaseRedo request);
-  void set_backup_claims(const std::vector<BackupClaim>& claims) { retention_.set_backup_claims(claims); }
+  [[nodiscard]] RetentionHolds& get_holds() { return holds_; }
   // Passes the current token to the page loop.
   void update_page_writer();
   [[nodiscard]] Result<RedoStream*> find_stream(StreamIndex stream);
@@ -48,12 +50,15 @@ class SiteStore {
   // Without the fields of StreamReadService.
   [[nodiscard]] StorageStatus get_status() const;
   [[nodiscard]] TailRecorder& get_tail_recorder() { return tail_recorder_; }
+  [[nodiscard]] CorruptionRegistry& get_corruption_registry() { return corruption_registry_; }
+  [[nodiscard]] const SourceGuard& get_source_guard() const { return source_guard_; }
 
  private:
   [[nodiscard]] std::optional<FencingToken> get_page_token() const;
   [[nodiscard]] Result<> check_page_token(FencingToken token) const;
   Task<Result<>> check_truncation(StreamIndex stream, StreamPosition end);
   Task<> store_control_record(ControlRecord record);
+  void remove_obsolete_corruptions();
   Task<> wait_for_appends();
   Task<> run_erasure(ControlRecord record);
   Task<> finish_erasure();
@@ -66,14 +71,17 @@ class SiteStore {
   DiskClient& disk_;
   PageService& pages_;
   Membership& membership_;
+  CorruptionRegistry& corruption_registry_;
   ControlFile control_file_;
   std::optional<uint64_t> truncation_revision_;  // Of the last TruncateStreams.
   ControlRecord control_;                        // Durable.
+  SourceGuard source_guard_{settings_, membership_.get_view(), control_, corruption_registry_};
   SegmentStore segments_;
   RedoContext redo_context_;
   std::deque<RedoStream> streams_;
   std::deque<FrameReader> readers_;
   FlushScheduler flush_scheduler_;
+  RetentionHolds holds_;
   RedoRetention retention_;
   ValueRetention value_retention_;
   // Per stream, the segments before this offset are deleted or may hold values.

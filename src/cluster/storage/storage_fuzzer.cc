@@ -4,7 +4,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 #include <spdlog/spdlog.h>
 
-#include "cluster/storage/record_file.h"
+#include "cluster/storage/files/record_file.h"
 #include "cluster/storage/test_site.h"
 #include "common/protocol/value_messages.h"
 
@@ -78,9 +78,7 @@ void send_messages(FuzzedDataProvider& input) {
         [&] {
           send_request(TruncateStreams{view.record.revision, status.checkpoint.starts});
         },
-        [&] {
-          send_request(ReleaseRedo{{tail.offset, {}}});
-        },
+        [&] { send_request(make_standby_hold(tail.offset)); },
         [&] {
           send_request(ReadPages{{{1}, {2}}});
         },

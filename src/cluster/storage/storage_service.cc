@@ -2,11 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/storage/backup_claims.h"
-#include "cluster/storage/early_shipping_gate.h"
-#include "cluster/storage/mismatch_record.h"
-#include "cluster/storage/stream_read_service.h"
+#include "cluster/storage/integrity/page_repairer.h"
+#include "cluster/storage/membership/write_grantor.h"
+#include "cluster/storage/redo/early_shipping_gate.h"
+#include "cluster/storage/redo/stream_read_service.h"
+#include "cluster/storage/retention/erasure_guard.h"
+#include "cluster/storage/retention/hold_service.h"
+#include "common/protocol/durability_pacing.h"
 #include "common/protocol/loop_monitor.h"
+#include "common/runtime/paced_timer.h"
 
 namespace redoguard {
 
@@ -21,7 +25,7 @@ class StorageServer {
         page_loop_(runtime.create_monitored_loop("storage-pages")),
         disk_(runtime, loop_, disk, last_write_time_),
         page_disk_(runtime, page_loop_, disk, last_write_time_),
-        pages_(loop_, page_disk_, settings_),
+        pages_(loop_, page_disk_, corruption_registry_, settings_),
         membership_(
             loop_, settings_,
             [this](PeerId peer, const ViewChanged& view) { server_->send_notification(peer, view); },
@@ -29,10 +33,10 @@ class StorageServer {
               store_.update_page_writer();
               early_shipping_.handle_view_change();
             }),
-        store_(disk_, page_loop_, pages_, membership_, settings_, [this] { schedule_durable_vector(); }),
-        backup_claims_(disk_, membership_.get_view().record.configuration),
+        store_(disk_, page_loop_, pages_, membership_, corruption_registry_, settings_,
+               [this](bool has_records) { schedule_durable_vector(has_records); }),
         stream_reads_(store_, page_disk_, control_queue_),
-        durable_vector_timer_(loop_.create_timer([this] { send_durable_vector(); })),
+        durable_vector_timer_(loop_, kDurabilityReportInterval, [this] { send_durable_vector(); }),
         loop_monitor_(loop_, runtime.get_monitored_loops(), [] {}),
         timer_(loop_.create_timer([this] { run_periodic_checks(); })) {
     loop_.post_task([this] { control_queue_.enqueue_task(start_serving()); });
@@ -42,38 +46,49 @@ class StorageServer {
   void set_sites(std::vector<std::string> sites) {
     loop_.post_task([this, sites = std::move(sites)] { settings_.sites = sites; });
   }
+  // A busy disk keeps completing writes, however long the probe waits in its queue.
+  [[nodiscard]] Duration get_stall_time() {
+    const std::optional<TimePoint> probe_time = store_.get_tail_recorder().get_pending_write_time();
+    const Duration disk_time =
+        probe_time ? loop_.get_time() - std::max(*probe_time, last_write_time_.load()) : 0s;
+    // To its clients, a stalled page loop is a disk that answers no request.
+    return std::max(loop_monitor_.get_stall_time(""),
+                    disk_time >= settings_.disk_hang_timeout ? disk_time : 0s);
+  }
 
  private:
   static constexpr size_t kMaxQueuedRequestCount = 1024;
 
   Task<> start_serving() {
     co_await store_.recover_site();
-    co_await pages_.check_known_damage();
-    co_await stream_reads_.check_known_damage();
-    co_await mismatch_record_.load_mismatch();
-    co_await backup_claims_.load_claims();
+    co_await pages_.check_known_corruption();
+    co_await stream_reads_.check_known_corruption();
+    page_repairer_.start_repairs();
     server_.emplace(loop_, Service::kStorage);
-    router_.emplace(loop_, page_loop_, *server_);
+    router_.emplace(loop_, page_loop_, *server_, store_.get_source_guard(), disk_.get_read_throttle());
     pages_.route_requests(*router_);
     stream_reads_.route_requests(*router_);
     register_membership_handlers();
+    register_grant_handlers();
     register_redo_handlers();
-    register_control_handler<UpdateSiteRecord>();
-    register_control_handler<TruncateStreams>();
+    register_control_handler<UpdateSiteRecord>(erasure_guard_);
+    register_control_handler<TruncateStreams>(erasure_guard_);
     register_control_handler<ExtendStream>();
-    register_control_handler<ResetStreams>();
-    register_control_handler<BeginCopy>();
+    register_control_handler<ResetStreams>(erasure_guard_);
+    register_control_handler<BeginCopy>(erasure_guard_);
     register_control_handler<ReadCheckpoint>();
     register_control_handler<WriteCheckpoint>();
     register_control_handler<ReleaseValues>();
     register_control_handler<WriteSegment>();
-    register_control_handler<RecordPageMismatch>(mismatch_record_);
-    register_control_handler<StoreBackupClaim>(backup_claims_);
-    register_control_handler<RemoveBackupClaim>(backup_claims_);
-    server_->handle_request<GetStorageStatus>([this](GetStorageStatus, auto responder) {
+    register_control_handler<RecordPageMismatch>();
+    hold_service_.emplace(store_.get_holds(), *server_, control_queue_, [this] { return get_status(); });
+    server_->handle_request<GetStorageStatus>(
+        [this](GetStorageStatus, auto responder) { server_->send_response(responder, get_status()); });
+    server_->handle_request<ConfirmSource>([this](const ConfirmSource& request, auto responder) {
       StorageStatus status = store_.get_status();
       complete_response(status);
-      server_->send_response(responder, status);
+      const Result<> verdict = store_.get_source_guard().confirm_source(request, status.streams);
+      server_->send_response(responder, verdict.map([&] { return status; }));
     });
     router_->start_page_server();
     last_maintenance_time_ = loop_.get_time();
@@ -111,7 +126,21 @@ class StorageServer {
     server_->handle_close([this](PeerId peer) {
       std::erase_if(withheld_responses_, [&](const auto& answer) { return answer.first == peer; });
       durable_vector_peers_.erase(peer);
+      store_.get_holds().release_reader_holds(peer);
       membership_.evict_peer(peer);
+    });
+  }
+
+  void register_grant_handlers() {
+    grantor_.emplace(membership_.get_view(), settings_.site, loop_.get_time());
+    server_->handle_request<RequestWriteGrant>([this](const RequestWriteGrant& request, auto responder) {
+      server_->send_response(
+          responder, grantor_->grant_lease(request, loop_.get_time()).map([] { return EmptyResponse{}; }));
+    });
+    server_->handle_notification<ReleaseWriteGrant>(
+        [this](ReleaseWriteGrant release, PeerId) { grantor_->release_lease(release); });
+    server_->handle_request<GetWriteGrantAge>([this](GetWriteGrantAge, auto responder) {
+      server_->send_response(responder, WriteGrantAge{grantor_->get_grant_age(loop_.get_time())});
     });
   }
 
@@ -121,7 +150,7 @@ class StorageServer {
           if (request.reports_durable_vector) durable_vector_peers_.insert(peer);
           stream.open_stream(request.token, peer, [this, respond](const Result<StreamPosition>& tail) {
             respond(tail);
-            if (tail) schedule_durable_vector();
+            if (tail) schedule_durable_vector(true);
           });
         });
     register_stream_handler<AppendFrames>(
@@ -142,14 +171,11 @@ class StorageServer {
         server_->send_response(responder, response);
       });
     });
-    server_->handle_request<ReleaseRedo>([this](ReleaseRedo request, auto responder) {
-      server_->send_response(responder, store_.release_redo(std::move(request)));
-    });
   }
 
   // One notification covers all streams of a flush.
-  void schedule_durable_vector() {
-    if (!durable_vector_peers_.empty()) durable_vector_timer_->start_after(Duration::zero());
+  void schedule_durable_vector(bool is_urgent) {
+    if (!durable_vector_peers_.empty()) durable_vector_timer_.schedule_callback(is_urgent);
   }
 
   void send_durable_vector() {
@@ -186,32 +212,27 @@ class StorageServer {
           if (control_queue_.get_task_count() >= kMaxQueuedRequestCount) {
             return respond(make_error(ErrorCode::kUnavailable, "control queue is full"));
           }
-          control_queue_.enqueue_task(forward_result<Response>(
-              handler.execute_request(std::move(request)), [this, respond](Result<Response> response) {
-                stream_reads_.get_damaged_frames().remove_erased_frames();
-                mismatch_record_.remove_outdated_mismatch();
-                if (response) complete_response(*response);
-                respond(std::move(response));
-              }));
+          control_queue_.enqueue_task(forward_result<Response>(handler.execute_request(std::move(request)),
+                                                               [this, respond](Result<Response> response) {
+                                                                 if (response) complete_response(*response);
+                                                                 respond(std::move(response));
+                                                               }));
         });
+  }
+
+  [[nodiscard]] StorageStatus get_status() const {
+    StorageStatus status = store_.get_status();
+    complete_response(status);
+    return status;
   }
 
   void complete_response(StorageStatus& status) const {
     stream_reads_.add_status(status);
-    mismatch_record_.add_status(status);
-    status.backup_claims = backup_claims_.get_claims();
     status.is_early_shipping_drained = early_shipping_.is_drained();
   }
   void complete_response(auto& /*response*/) const {}
 
-  // A busy disk keeps completing writes, however long the probe waits in its queue.
-  [[nodiscard]] bool is_disk_hung() {
-    // To its clients, a stalled page loop is a disk that answers no request.
-    if (!loop_monitor_.get_stalled_loop_name().empty()) return true;
-    const std::optional<TimePoint> probe_time = store_.get_tail_recorder().get_pending_write_time();
-    return probe_time &&
-           loop_.get_time() - std::max(*probe_time, last_write_time_.load()) >= settings_.disk_hang_timeout;
-  }
+  [[nodiscard]] bool is_disk_hung() { return get_stall_time() > 0s; }
 
   void answer_unless_disk_hangs(PeerId peer, std::function<void()> answer) {
     if (withheld_responses_.empty() && !is_disk_hung()) return answer();
@@ -234,12 +255,11 @@ class StorageServer {
     if (elapsed < settings_.maintenance_interval) return;
     last_maintenance_time_ += elapsed;
     if (!is_hung) membership_.check_members();
+    page_repairer_.continue_repairs();
     if (!std::exchange(is_reclaim_queued_, true)) control_queue_.enqueue_task(reclaim_space());
   }
 
   Task<> reclaim_space() {
-    backup_claims_.remove_expired_claims();
-    store_.set_backup_claims(backup_claims_.get_claims());
     co_await store_.reclaim_space();
     is_reclaim_queued_ = false;
   }
@@ -250,18 +270,21 @@ class StorageServer {
   std::atomic<TimePoint> last_write_time_{};
   DiskClient disk_;
   DiskClient page_disk_;
+  CorruptionRegistry corruption_registry_{disk_};
   PageService pages_;
   Membership membership_;
   SiteStore store_;
-  BackupClaims backup_claims_;
-  MismatchRecord mismatch_record_{store_};
+  ErasureGuard erasure_guard_{store_, settings_.site, [this] { return get_status(); }};
   EarlyShippingGate early_shipping_{membership_.get_view(), store_};
   SerialQueue control_queue_;
   StreamReadService stream_reads_;
+  PageRepairer page_repairer_{store_, pages_, membership_, control_queue_};
+  std::optional<WriteGrantor> grantor_;
   std::optional<RpcServer> server_;
   std::optional<RequestRouter> router_;
+  std::optional<HoldService> hold_service_;
   absl::btree_set<PeerId> durable_vector_peers_;
-  std::unique_ptr<Timer> durable_vector_timer_;
+  PacedTimer durable_vector_timer_;
   LoopMonitor loop_monitor_;
   std::unique_ptr<Timer> timer_;
   TimePoint last_maintenance_time_;
@@ -275,6 +298,8 @@ StorageService::StorageService(Runtime& runtime, Disk& disk, const StorageSettin
 StorageService::~StorageService() = default;
 
 EventLoop& StorageService::get_loop() const { return server_->get_loop(); }
+
+Duration StorageService::get_stall_time() const { return server_->get_stall_time(); }
 
 void StorageService::set_sites(std::vector<std::string> sites) { server_->set_sites(std::move(sites)); }
 

@@ -16,6 +16,9 @@ class StorageService {
 
   // The loop that appends redo. A client on it needs no thread switch.
   [[nodiscard]] EventLoop& get_loop() const;
+  // For how long the disk has hung or the page loop has stalled; 0 until that stops the renewal of leases.
+  // Call it on get_loop().
+  [[nodiscard]] Duration get_stall_time() const;
   // Thread-safe. Replaces StorageSettings::sites.
   void set_sites(std::vector<std::string> sites);
 

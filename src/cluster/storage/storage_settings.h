@@ -11,7 +11,8 @@ namespace redoguard {
 // Sizes of files and writes are multiples of kPageSize.
 struct StorageSettings {
   std::string site;
-  std::vector<std::string> sites;  // Damage is repaired from the others.
+  std::vector<std::string> sites;  // Corruption is repaired from the others.
+  bool repairs_pages = true;
 
   Duration lease_duration = failure_timing::kMembershipLeaseDuration;
   // A member that sends nothing for this long, while storage itself runs, is evicted.
@@ -76,6 +77,9 @@ struct StorageSettings {
   uint64_t page_scn_log_size = 32 * kMebibyte;
   // Memory for the SCNs of earlier writes, at 8 bytes per page.
   uint64_t page_scn_cache_size = 64 * kMebibyte;
+  // Above this size, the files of old page versions take at most a quarter of the space that would be free
+  // without them. The rest is for the redo of absent standbys.
+  uint64_t unconditional_versions_size = UINT64_MAX;
   // Memory for the applier's handoff log; a log that exceeds it is discarded.
   uint64_t max_handoff_log_size = 512 * kMebibyte;
   // Per stream and for pages: requests that arrive while this much is queued fail with kUnavailable.

@@ -99,8 +99,9 @@ struct TestStandby {
   Bytes read_page(PageId page_id) {
     return Bytes(site.send_request(ReadPages{{page_id}}).value().pages.get_span());
   }
-  // Restarts storage once per block of the page SCN log, with damage to only that block, and calls `check`.
-  void damage_each_scn_log_block(const std::function<void()>& check) {
+  // Restarts storage once per block of the page SCN log, with corruption of only that block, and calls
+  // `check`.
+  void corrupt_each_scn_log_block(const std::function<void()>& check) {
     for (const char* name : {"page-scn-log-0", "page-scn-log-1"}) {
       for (uint64_t offset = 0; offset < site.settings.page_scn_log_size; offset += kDiskBlockSize) {
         SCOPED_TRACE(fmt::format("file={} offset={}", name, offset));

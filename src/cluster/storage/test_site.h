@@ -35,6 +35,11 @@ inline Bytes make_test_page(PageId page_id, uint8_t version) {
   return Bytes(get_object_bytes(page));
 }
 
+// What the coordinator stores when the other sites have checkpoints at `offset` of stream 0 and at `scn`.
+inline StoreHold make_standby_hold(RedoOffset offset, Scn scn = {}) {
+  return {{kStandbyHoldOwner, HoldPriority::kStandby, {offset, {}}, scn}};
+}
+
 class TestSite : private Disk {
  public:
   template <typename Request>
@@ -91,6 +96,9 @@ class TestSite : private Disk {
   void close_connection(int connection) {
     client_loop_.post_task([=, this] { clients_.erase({connection, Service::kStorage}); });
     scheduler.run_for(2ms);
+  }
+  EventLoop& create_instance_loop(InstanceId instance) {
+    return environment->create_process({settings.site, instance}).create_loop("instance");
   }
   [[nodiscard]] EventLoop& get_client_loop() { return client_loop_; }
 

@@ -11,6 +11,7 @@ constexpr size_t kMaxSampledPageCount = 24;
 
 void AccessSampler::add_sample(const TaskHeader& task, std::span<WriterPage* const> pages) {
   AccessSample sample{task.routing_key, task.id.origin, std::exchange(unsampled_page_count_, 0)};
+  sample.is_forwarded = sample.origin != instance_;
   const size_t page_count = std::min(pages.size(), kMaxSampledPageCount);
   for (size_t index = 0; index < page_count; ++index) {
     const Page* content = pages[index * pages.size() / page_count]->content.get();

@@ -7,7 +7,8 @@ namespace redoguard {
 // Selects a few runs per interval for the RoutePlanner, each with a probability in proportion to its pages.
 class AccessSampler {
  public:
-  explicit AccessSampler(const ProgramExecutor& executor) : executor_(executor) {}
+  AccessSampler(const ProgramExecutor& executor, InstanceId instance)
+      : executor_(executor), instance_(instance) {}
 
   void record_run(const TaskHeader& task, std::span<WriterPage* const> pages) {
     if (task.is_background) return;
@@ -22,6 +23,7 @@ class AccessSampler {
   void add_sample(const TaskHeader& task, std::span<WriterPage* const> pages);
 
   const ProgramExecutor& executor_;
+  InstanceId instance_;
   std::vector<AccessSample> samples_;
   uint64_t interval_page_count_ = 0;
   uint64_t unsampled_page_count_ = 0;

@@ -5,6 +5,7 @@ namespace redoguard {
 void Committer::finish_transaction(WriterTransaction& transaction, WriterRun& run, bool should_commit,
                                    ByteSpan output) {
   REDOGUARD_CHECK(!run.is_incomplete());
+  ownership_.announcements.mark_pages(run.get_used_pages());
   const uint64_t record_size = should_commit ? run.prepare_record() : 0;
   if (record_size > kMaxRecordSize) {
     run.roll_back_changes();
@@ -45,6 +46,7 @@ void Committer::finish_transaction(WriterTransaction& transaction, WriterRun& ru
 }
 
 void Committer::commit_internal_run(WriterRun& run) {
+  ownership_.announcements.mark_pages(run.get_used_pages());
   const uint64_t record_size = run.prepare_record();
   if (record_size == 0) return run.roll_back_changes();
   commit_run(run, channel_.issue_scn(), record_size);
@@ -69,7 +71,7 @@ void Committer::add_result(WriterTransaction& transaction, ResultHeader result, 
   result.size = static_cast<uint32_t>(output.size());
   const TaskHeader& task = transaction.task.header;
   const bool is_read =
-      (task.kind == TaskKind::kShortRead || task.routing_key.needs_coordinator) && result.scn == Scn{};
+      (task.kind == TaskKind::kPointLookup || task.routing_key.needs_coordinator) && result.scn == Scn{};
   (is_read ? reads_.results : batch_.results).push_back(result);
   (is_read ? reads_.outputs : batch_.outputs) += output;
   acquirer_.release_pages(transaction);

@@ -96,13 +96,13 @@ TEST_F(LargeTransactionTest, RemoteWaitersOutlastALongRun) {
     EXPECT_EQ(submission.result->outcome, CommitOutcome::kCommitted) << submission.output;
 }
 
-TEST_F(LargeTransactionTest, ShortReadIsRefusedInsteadOfWaitingForARemoteSlicedRun) {
+TEST_F(LargeTransactionTest, PointLookupIsRefusedInsteadOfWaitingForARemoteSlicedRun) {
   start_with_rows(2);
   protects_redo_ = false;
   submit_query(make_long_update(1) + make_insert('u', 0, 3000));
   run_for(100ms);
   const TransactionId read_id =
-      submit_task("SELECT a FROM t WHERE a = 0", 1, {.id = {InstanceId{2}}, .kind = TaskKind::kShortRead});
+      submit_task("SELECT a FROM t WHERE a = 0", 1, {.id = {InstanceId{2}}, .kind = TaskKind::kPointLookup});
   run_for(100ms);
   ASSERT_TRUE(get_result(read_id));
   EXPECT_EQ(get_result(read_id)->outcome, CommitOutcome::kUnavailable);

@@ -49,12 +49,25 @@ struct ReleasePage {
   uint64_t generation = 0;
 };
 
-// Coordinator to all: for `lifetime`, it runs the programs that need one of these pages.
-struct ReservePages {
+// To all: the row locks of the sender. It replaces the sender's previous announcement.
+struct AnnounceRowLocks {
   static constexpr uint16_t kType = 315;
   PeerHeader header;
-  std::vector<PageId> page_ids;
-  Duration lifetime{};
+  uint64_t number = 0;
+  std::vector<uint64_t> keys;  // From ProgramExecutor::list_lock_keys.
+};
+
+// The response to AnnounceRowLocks.
+struct AcknowledgeRowLocks {
+  static constexpr uint16_t kType = 319;
+  PeerHeader header;
+  uint64_t number = 0;
+};
+
+// A new coordinator to all: the recipient must release its row locks.
+struct RevokeRowLocks {
+  static constexpr uint16_t kType = 320;
+  PeerHeader header;
 };
 
 // To all, whenever the sender's sliced run starts to wait for another page. It replaces the sender's previous

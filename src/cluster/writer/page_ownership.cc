@@ -16,6 +16,8 @@ constexpr size_t kEvictionStepCount = 1024;
 constexpr size_t kMaxEvictionVisitCount = 4096;
 constexpr double kMaxFormattedCacheFraction = 1.0 / 16;
 constexpr size_t kFillingPageCount = 16;
+// An outdated hint makes its holder request the page, which renews this time.
+constexpr Duration kHintLifetime = 1s;
 
 using State = WriterPage::State;
 
@@ -177,6 +179,7 @@ void PageOwnership::process_message(const ReplaceHint& message) {
 void PageOwnership::publish_hint(PageId page_id) {
   WriterPage& page = *find_page(page_id);
   page.is_hint = true;
+  if (loop_.get_time() >= std::ranges::max(hint_deadlines_)) return;
   unsent_hints_.push_back({page_id, copy_page(get_object_bytes(*page.content).data())});
 }
 
@@ -187,8 +190,11 @@ void PageOwnership::send_accepted_hints(Scn accepted_scn) {
   absl::flat_hash_set<PageId> sent_pages;
   for (auto hint = std::make_reverse_iterator(end); hint != unsent_hints_.rend(); ++hint) {
     if (!sent_pages.insert(hint->page_id).second) continue;
-    links_.broadcast_message(
-        ReplaceHint{{}, hint->page_id, {hint->content, get_object_bytes(*hint->content)}});
+    for (const InstanceId peer : links_.get_peers()) {
+      if (loop_.get_time() >= hint_deadlines_[get_own_stream(peer)]) continue;
+      links_.send_message(peer,
+                          ReplaceHint{{}, hint->page_id, {hint->content, get_object_bytes(*hint->content)}});
+    }
   }
   unsent_hints_.erase(unsent_hints_.begin(), end);
 }
@@ -256,7 +262,7 @@ void PageOwnership::send_pages(Scn accepted_scn) {
   for (WriterPage* page : std::exchange(transfer_queue_, {})) {
     page->is_in_transfer_queue = false;
     if (page->state != State::kOwned || page->pin_count > 0) continue;
-    if (page->own_change_scn > accepted_scn) {
+    if (!announcements.request_departure(*page) || page->own_change_scn > accepted_scn) {
       queue_transfer(*page);
     } else {
       transfer_page(*page);
@@ -265,6 +271,7 @@ void PageOwnership::send_pages(Scn accepted_scn) {
 }
 
 void PageOwnership::transfer_page(WriterPage& page) {
+  hint_deadlines_[get_own_stream(page.successor)] = loop_.get_time() + kHintLifetime;
   GrantPage grant{.page_id = page.page_id, .dependencies = page.dependencies};
   if (page.content) grant.page = {page.content, get_object_bytes(*page.content)};
   if (!page.is_hint) page.content.reset();
@@ -293,7 +300,7 @@ void PageOwnership::evict_pages() {
       continue;
     }
     const bool is_idle = page->state == State::kNotOwned || (page->is_held() && is_published(*page));
-    if (page->is_referenced || !is_idle || page->has_waiters()) {
+    if (page->is_referenced || !is_idle || page->has_waiters() || !announcements.request_departure(*page)) {
       page->is_referenced = false;
       eviction_queue_.push_back(page);
       ++skip_count;

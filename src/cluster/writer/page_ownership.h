@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "cluster/writer/announcement_tracker.h"
 #include "cluster/writer/messages.h"
 #include "cluster/writer/settings.h"
 #include "cluster/writer/writer_page.h"
@@ -48,7 +49,8 @@ class PageOwnership {
   // Returns the page, possibly without content, if it is held or can be taken without a message.
   [[nodiscard]] WriterPage* claim_page(PageId page_id);
   void unpin_page(WriterPage& page);
-  // Sends the present version of an owned page to the other instances, as a hint, once it is accepted.
+  // Sends the present version of an owned page as a hint, once it is accepted, to the instances that have
+  // recently taken a page from this one. The others run no program on these pages.
   void publish_hint(PageId page_id);
 
   // Frees the content of an owned page, unless it is in use or the applier could not supply it again.
@@ -58,6 +60,7 @@ class PageOwnership {
   void send_pages(Scn accepted_scn);
   void send_page_loads();
   void evict_pages();
+  [[nodiscard]] const WriterSettings& get_settings() const { return settings_; }
   [[nodiscard]] size_t get_capacity() const { return capacity_; }
   [[nodiscard]] size_t get_page_count() const { return pages_.size(); }
   [[nodiscard]] uint64_t get_transfer_count() const { return transfer_count_; }
@@ -67,6 +70,8 @@ class PageOwnership {
   void process_message(const GrantPage& message);
   void process_message(const ReleasePage& message);
   void process_message(const ReplaceHint& message);
+
+  AnnouncementTracker announcements;
 
  private:
   struct UnsentHint {
@@ -107,7 +112,8 @@ class PageOwnership {
   std::deque<WriterPage*> eviction_queue_;
   absl::flat_hash_map<PageId, OwnershipGeneration> directory_;
   std::vector<WriterPage*> transfer_queue_;
-  std::vector<UnsentHint> unsent_hints_;  // In SCN order. Their redo is not accepted yet.
+  std::vector<UnsentHint> unsent_hints_;                     // In SCN order. Their redo is not accepted yet.
+  std::array<TimePoint, kMaxStreamCount> hint_deadlines_{};  // Each instance gets hints until then.
   std::vector<PageId> unsent_loads_;
   std::vector<PageId> failed_loads_;
   std::unique_ptr<Timer> retry_timer_;

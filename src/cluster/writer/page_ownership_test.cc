@@ -22,6 +22,7 @@ struct TestInstance {
         loop(environment.create_process({"a", instance}).create_loop("writer")) {
     links.change_membership(make_view());
     ownership.change_membership(make_view());
+    server.handle_notification<GrantPage>([](const GrantPage&, PeerId) {});
     server.handle_notification<ReplaceHint>([this](const ReplaceHint& message, PeerId) {
       ++received_count;
       ownership.process_message(message);
@@ -40,7 +41,20 @@ struct TestInstance {
 
 class HintTest : public testing::Test {
  protected:
-  HintTest() { owned_page_.content = std::make_shared<Page>(); }
+  HintTest() {
+    owned_page_.content = std::make_shared<Page>();
+    transfer_other_page();
+  }
+
+  // Shows that the reader runs programs on the owner's pages.
+  void transfer_other_page() {
+    while (get_home_stream({++other_page_id_.value}, 2) != 0) {
+    }
+    const WriterPage& page = *owner_.ownership.claim_page(other_page_id_);
+    owner_.ownership.process_message(
+        TransferPage{.page_id = other_page_id_, .generation = page.generation, .successor = {2}});
+    owner_.ownership.send_pages({});
+  }
 
   void publish_version(uint64_t scn) {
     owned_page_.content->header.scn = {scn};
@@ -49,7 +63,7 @@ class HintTest : public testing::Test {
 
   void advance_accepted_scn(uint64_t scn) {
     owner_.ownership.send_pages({scn});
-    environment_.get_scheduler().run_for(1s);
+    environment_.get_scheduler().run_for(200ms);
   }
 
   static ReplaceHint make_hint(uint64_t scn) {
@@ -59,6 +73,7 @@ class HintTest : public testing::Test {
   Environment environment_{1};
   TestInstance owner_{environment_, {1}};
   TestInstance reader_{environment_, {2}};
+  PageId other_page_id_ = kPageId;
   WriterPage& owned_page_ = *owner_.ownership.claim_page(kPageId);
 };
 
@@ -73,6 +88,17 @@ TEST_F(HintTest, SendsOnlyTheNewestAcceptedVersion) {
   EXPECT_FALSE(hint.is_readable());
   advance_accepted_scn(30);
   EXPECT_EQ(hint.content->header.scn, Scn{30});
+}
+
+TEST_F(HintTest, AreSentOnlyWhileTheReaderTakesPages) {
+  environment_.get_scheduler().run_for(2s);
+  publish_version(10);
+  advance_accepted_scn(10);
+  EXPECT_EQ(reader_.received_count, 0);
+  transfer_other_page();
+  publish_version(20);
+  advance_accepted_scn(20);
+  EXPECT_EQ(reader_.received_count, 1);
 }
 
 TEST_F(HintTest, ReplacesNeitherANewerHintNorAnOwnedPage) {

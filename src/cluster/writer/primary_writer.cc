@@ -35,9 +35,9 @@ PrimaryWriter::PrimaryWriter(const Dependencies& dependencies)
                                   std::bind_front(&PrimaryWriter::process_page_damage, this)}},
       short_run_(context_.loop, get_own_stream(context_.identity.instance), context_.stream_count,
                  context_.ownership),
-      reservations_(context_),
-      short_runner_(context_, short_run_, reservations_),
-      sliced_runner_(context_, short_run_, reservations_),
+      lock_waits_(context_),
+      short_runner_(context_, short_run_, lock_waits_),
+      sliced_runner_(context_, short_run_, lock_waits_),
       batch_timer_(context_.loop.create_timer([this] { process_batch(); })),
       tick_timer_(context_.loop.create_timer([this] { process_tick(); })) {
   apply_input();
@@ -63,6 +63,7 @@ void PrimaryWriter::process_batch() {
       is_mutation_enabled(Mutation::kTransferBeforeAccepted) ? kMaxScn : input_.control.accepted_scn);
   context_.ownership.send_page_loads();
   context_.ownership.evict_pages();
+  if (context_.ownership.announcements.is_awaited()) lock_announcer_.announce_locks();
 }
 
 void PrimaryWriter::apply_input() {
@@ -78,6 +79,8 @@ void PrimaryWriter::apply_input() {
         context_.batch_time + context_.log_settings.get_commit_timeout(task.program.size());
     transaction.task = std::move(task);
   }
+  has_new_tasks_ = has_new_tasks_ || !input_.tasks.empty();
+  if (has_new_tasks_ && std::exchange(is_ticking_slowly_, false)) tick_timer_->start_after(0s);
   if (control.view != view_) change_membership();
   if (std::exchange(routes_version_, control.routes_version) != control.routes_version)
     return_waiting_programs();
@@ -85,6 +88,8 @@ void PrimaryWriter::apply_input() {
   context_.value_storage.set_accepted_offset(input_.accepted_offset);
   if (control.block_reason != nullptr || control.disk_full_reason != nullptr ||
       control.returns_forwarded_programs || !input_.cancellations.empty()) {
+    // The release of a lock would be refused too.
+    if (control.find_refusal(TaskKind::kFreeSpace) != nullptr) context_.executor.release_all_locks();
     std::ranges::sort(input_.cancellations);
     context_.transactions.visit_transactions(std::bind_front(&PrimaryWriter::enforce_control, this));
   }
@@ -117,12 +122,13 @@ void PrimaryWriter::change_membership() {
     if (has_origin_left(transaction))
       return end_transaction(transaction, CommitOutcome::kCancelled, kCancellationReason);
     // The coordinator may change.
-    if (transaction.state == ExecutionState::kAwaitingReservation) return reservations_.end_wait(transaction);
+    if (transaction.state == ExecutionState::kAwaitingRowLock) return lock_waits_.end_wait(transaction);
     if (transaction.needed_pages.empty()) return;
     context_.acquirer.release_pages(transaction);
     context_.transactions.set_state(transaction, ExecutionState::kReady);
   });
   context_.links.change_membership(*view_);
+  lock_announcer_.change_membership();
   context_.committer.publish_results();
   publish_report();
   context_.ownership.change_membership(*view_);
@@ -131,7 +137,7 @@ void PrimaryWriter::change_membership() {
 bool PrimaryWriter::run_transactions() {
   const auto has_credit = [this] { return context_.committer.get_records_size() < input_.max_records_size; };
   const auto can_run_batch = [&] {
-    reservations_.resume_granted_programs();
+    lock_waits_.resume_granted_programs();
     return context_.transactions.has_transactions(ExecutionState::kReady) && has_credit();
   };
   size_t remaining_work_count = context_.settings.max_unsliced_work_count + 1;
@@ -160,7 +166,7 @@ void PrimaryWriter::enforce_control(WriterTransaction& transaction) {
 
 void PrimaryWriter::end_transaction(WriterTransaction& transaction, std::optional<CommitOutcome> outcome,
                                     ByteSpan reason) {
-  if (transaction.state == ExecutionState::kAwaitingReservation) return reservations_.end_wait(transaction);
+  if (transaction.state == ExecutionState::kAwaitingRowLock) return lock_waits_.end_wait(transaction);
   if (transaction.state == ExecutionState::kInSlicedRun) sliced_runner_.abort_run();
   if (outcome) return context_.committer.answer_transaction(transaction, *outcome, reason);
   context_.committer.return_transaction(transaction, Disposition::kReturned);
@@ -198,7 +204,10 @@ void PrimaryWriter::process_page_damage(WriterPage& page, const Error& damage) {
 }
 
 void PrimaryWriter::process_tick() {
-  tick_timer_->start_after(context_.log_settings.tick_interval);
+  const LogSettings& settings = context_.log_settings;
+  // Without programs, only the keepalives and the announcements of locks are periodic.
+  is_ticking_slowly_ = !std::exchange(has_new_tasks_, false) && context_.transactions.is_empty();
+  tick_timer_->start_after(is_ticking_slowly_ ? settings.gossip_interval : settings.tick_interval);
   const TimePoint now = context_.loop.get_time();
   context_.links.maintain_links(now);
   publish_report();
@@ -209,7 +218,7 @@ void PrimaryWriter::process_tick() {
   }
   if (now >= next_expiry_time_) {
     next_expiry_time_ = now + context_.log_settings.gossip_interval;
-    reservations_.expire_reserved_pages(now);
+    lock_announcer_.refresh_announcement();
     const char* reason = input_.control.block_reason != nullptr
                              ? input_.control.block_reason
                              : "timed out waiting for pages or for other transactions";
@@ -226,7 +235,7 @@ void PrimaryWriter::process_tick() {
 // A sliced run of another instance may hold the page. The session reads from a snapshot instead.
 void PrimaryWriter::refuse_stalled_reads() {
   context_.transactions.visit_transactions([this](WriterTransaction& transaction) {
-    if (transaction.task.header.kind == TaskKind::kShortRead && transaction.is_wait_marked &&
+    if (transaction.task.header.kind == TaskKind::kPointLookup && transaction.is_wait_marked &&
         context_.acquirer.is_awaiting_transfer(transaction))
       end_transaction(transaction, CommitOutcome::kUnavailable, "another instance holds a page of the read");
   });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/writer/row_lock_announcer.h"
 #include "cluster/writer/short_runner.h"
 #include "cluster/writer/sliced_runner.h"
 
@@ -52,13 +53,16 @@ class PrimaryWriter {
   WriterInput input_;
   WriterContext context_;
   ShortRun short_run_;
-  ReservationWaits reservations_;
+  RowLockWaits lock_waits_;
+  RowLockAnnouncer lock_announcer_{context_};
   ShortRunner short_runner_;
   SlicedRunner sliced_runner_;
   std::shared_ptr<const SiteView> view_;
   uint64_t routes_version_ = 0;
   TimePoint next_expiry_time_;
   TimePoint next_pin_check_time_;
+  bool has_new_tasks_ = false;  // Since the last tick.
+  bool is_ticking_slowly_ = false;
   std::unique_ptr<Timer> batch_timer_;
   std::unique_ptr<Timer> tick_timer_;
 };
@@ -68,8 +72,8 @@ void PrimaryWriter::process_message(const T& message) {
   if (!context_.links.accept_header(message.header)) return;
   if constexpr (std::is_same_v<T, DemandPage>) {
     sliced_runner_.record_demand(message);
-  } else if constexpr (std::is_same_v<T, ReservePages>) {
-    reservations_.record_reserved_pages(message);
+  } else if constexpr (requires { lock_announcer_.process_message(message); }) {
+    lock_announcer_.process_message(message);
   } else if constexpr (std::is_same_v<T, ReportLongRun>) {
     sliced_runner_.extend_remote_waits();
   } else {

@@ -216,12 +216,15 @@ TEST_F(PrimaryWriterTest, CommitFollowsALoadedPageThatIsNewerThanTheClock) {
   EXPECT_GT(run_query(make_insert('t', 0, 1)).result->scn, kPageScn);
 }
 
-TEST_F(PrimaryWriterTest, SplitSendsTheParentToTheOtherInstances) {
+TEST_F(PrimaryWriterTest, SplitSendsTheParentToAnInstanceThatUsesTheTree) {
   start_writers(2);
   size_t hint_count = 0;
   environment_.get_network().add_observer([&](const Host&, const Host&, const Message& message) {
     if (message.type == ReplaceHint::kType) ++hint_count;
   });
+  run_query(make_insert('t', 1000, 1));
+  submit_query("SELECT count(*) FROM t", 1);
+  finish_queries();
   run_query(make_insert('t', 0, 1000));
   run_query("SELECT count(*) FROM t");
   environment_.get_scheduler().run_for(100ms);

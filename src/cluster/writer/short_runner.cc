@@ -70,7 +70,7 @@ void ShortRunner::run_transaction(WriterTransaction& transaction, std::optional<
   clear_buffer(output_, kMebibyte);
   run_.start_run(context_.settings.max_unsliced_work_count, &transaction);
   const ProgramOutcome outcome = run_.execute_program(context_.executor, prepared_index, output_);
-  if (!run_.is_incomplete()) return reservations_.finish_run(transaction, run_, outcome, output_);
+  if (!run_.is_incomplete()) return lock_waits_.finish_run(transaction, run_, outcome, output_);
 
   run_.roll_back_changes();
   if (run_.exceeds_work_limit()) {
@@ -79,9 +79,6 @@ void ShortRunner::run_transaction(WriterTransaction& transaction, std::optional<
     handle_locked_page(transaction);
   } else if (run_.get_missing_pages().empty()) {
     wait_for_values(transaction);
-  } else if (!transaction.task.header.routing_key.needs_coordinator &&
-             reservations_.is_any_page_reserved(run_.get_missing_pages())) {
-    context_.committer.return_transaction(transaction, Disposition::kNeedsCoordinator);
   } else if (needs_escalation(transaction)) {
     transaction.escalate_to_slices();
     context_.transactions.set_state_with_priority(transaction, ExecutionState::kAwaitingSlicedRun);
@@ -92,7 +89,7 @@ void ShortRunner::run_transaction(WriterTransaction& transaction, std::optional<
 
 // While the transaction waited for its missing pages, the next sliced run would lock the others again.
 bool ShortRunner::needs_escalation(const WriterTransaction& transaction) const {
-  return transaction.has_waited_for_sliced_run && transaction.task.header.kind != TaskKind::kShortRead &&
+  return transaction.has_waited_for_sliced_run && transaction.task.header.kind != TaskKind::kPointLookup &&
          context_.transactions.has_transactions(ExecutionState::kAwaitingSlicedRun);
 }
 
@@ -124,9 +121,9 @@ void ShortRunner::wait_for_values(WriterTransaction& transaction) {
 
 void ShortRunner::queue_for_slices(WriterTransaction& transaction) {
   // A sliced run would lock its pages against writes. The session reads from a snapshot instead.
-  if (transaction.task.header.kind == TaskKind::kShortRead) {
+  if (transaction.task.header.kind == TaskKind::kPointLookup) {
     return context_.committer.answer_transaction(transaction, CommitOutcome::kUnavailable,
-                                                 kShortReadLimitReason);
+                                                 kPointLookupLimitReason);
   }
   transaction.is_sliced = true;
   transaction.run_count = 0;

@@ -1,17 +1,17 @@
 #pragma once
 
-#include "cluster/writer/reservation_waits.h"
+#include "cluster/writer/row_lock_waits.h"
 #include "cluster/writer/short_run.h"
 
 namespace redoguard {
 
-inline constexpr const char* kShortReadLimitReason = "the read exceeds the limits of a short run";
+inline constexpr const char* kPointLookupLimitReason = "the read exceeds the limits of a short run";
 
 // Runs the ready transactions in batches, and decides what each one that is incomplete waits for.
 class ShortRunner {
  public:
-  ShortRunner(WriterContext& context, ShortRun& run, ReservationWaits& reservations)
-      : context_(context), run_(run), reservations_(reservations) {}
+  ShortRunner(WriterContext& context, ShortRun& run, RowLockWaits& lock_waits)
+      : context_(context), run_(run), lock_waits_(lock_waits) {}
 
   // Starts no further program after `max_work_count` units of work. Returns the units that it has used.
   size_t run_batch(size_t max_work_count);
@@ -33,7 +33,7 @@ class ShortRunner {
 
   WriterContext& context_;
   ShortRun& run_;
-  ReservationWaits& reservations_;
+  RowLockWaits& lock_waits_;
   Bytes output_;
 };
 

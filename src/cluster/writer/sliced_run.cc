@@ -17,6 +17,11 @@ constexpr size_t kLockSize = 384;  // The entries of one page in the run, in the
 constexpr uint64_t kMaxUnreleasedSize = 4 * kMebibyte;
 // Neither protection nor credit wakes the writer.
 constexpr Duration kPacerPollInterval = 500us;
+// Also the number of renewals, which last for 8 hours on an idle clock.
+constexpr uint64_t kMaxWithheldAnnotationSize = 4 * kKibibyte;
+// PartRetention ends kReferenceHorizon after the last part. Other threads can advance the clock between the
+// check of this age and the commit.
+constexpr uint64_t kMaxPartAge = kReferenceHorizon / 8 * 7;
 
 }  // namespace
 
@@ -33,6 +38,7 @@ SlicedRun::Progress SlicedRun::run_slice() {
   REDOGUARD_CHECK(progress_ != Progress::kEnded);
   progress_ = Progress::kRunnable;
   slice_work_count_ = 0;
+  renew_part_retention();
   if (!generator_.advance_body()) progress_ = Progress::kEnded;
   return progress_;
 }
@@ -89,7 +95,7 @@ void SlicedRun::run_deferred_actions() try {
 // Every other instance may commit an equally large record before the free space shows it. Parts are small and
 // paced.
 void SlicedRun::check_disk_space(uint64_t record_size, uint64_t parts_size) {
-  // The receipt of a forwarded program holds its output.
+  // The outcome record of a forwarded program holds its output.
   if (transaction_.task.header.id.origin != writer_.identity.instance) record_size += output_.size();
   const uint64_t size = record_size * writer_.stream_count + parts_size + new_page_count_ * kPageSize;
   if (auto reason = writer_.control->find_space_refusal(transaction_.task.header.kind, size))
@@ -99,6 +105,7 @@ void SlicedRun::check_disk_space(uint64_t record_size, uint64_t parts_size) {
 void SlicedRun::write_parts() {
   uint64_t unused_count = std::ranges::count_if(locked_pages_, &LockedPage::is_unused);
   if (unused_count * kPageSize + annotation_size_ <= writer_.settings.max_undivided_size) return;
+  withhold_annotation();
   const uint64_t part_size = writer_.settings.record_part_size;
   const std::unique_ptr<Timer> poll_timer = loop_.create_timer(writer_.schedule_batch);
   std::vector<LockedPage*> pages;
@@ -120,10 +127,42 @@ void SlicedRun::write_parts() {
     annotation_size_ -= annotation.size();
     unused_count -= pages.size();
     new_page_count_ -= pages.size();
-    if (changes_size + annotation.size() > 0) commit_part(pages, changes_size, annotation);
+    if (changes_size + annotation.size() > 0) {
+      commit_part(pages, changes_size, annotation);
+      pacer_.record_part(last_part_scn_, writer_.batch_time);
+    }
     count_work(writer_.settings.slice_work_count);
   }
+  has_written_parts_ = true;
 }
+
+// A renewal needs content, because an empty part means a rollback.
+void SlicedRun::withhold_annotation() {
+  for (uint64_t remaining_size = std::min(kMaxWithheldAnnotationSize, annotation_size_ / 2);
+       remaining_size > 0;) {
+    Bytes& chunk = annotation_chunks_.back();
+    const size_t size = std::min(chunk.size(), remaining_size);
+    withheld_annotation_.insert(0, chunk, chunk.size() - size);
+    chunk.resize(chunk.size() - size);
+    if (chunk.empty()) annotation_chunks_.pop_back();
+    remaining_size -= size;
+  }
+}
+
+void SlicedRun::renew_part_retention() {
+  if (!has_written_parts_ || withheld_annotation_.empty() ||
+      get_last_part_age() < writer_.log_settings.reference_horizon / 4)
+    return;
+  commit_part({}, 0, ByteSpan(withheld_annotation_).substr(0, 1));
+  withheld_annotation_.erase(0, 1);
+  --annotation_size_;
+}
+
+uint64_t SlicedRun::get_last_part_age() const {
+  return first_part_scn_ ? writer_.channel.get_clock().get_scn().value - last_part_scn_.value : 0;
+}
+
+bool SlicedRun::have_parts_expired() const { return has_retention_gap_ || get_last_part_age() > kMaxPartAge; }
 
 void SlicedRun::wait_for_pacer(Timer& poll_timer) {
   while (true) {
@@ -155,10 +194,11 @@ void SlicedRun::commit_part(std::span<LockedPage* const> pages, uint64_t changes
       locked->copy = std::make_shared<Page>(*locked->page->content);
       write_bytes(locked->page->page_id, 0, withheld_bytes);
     }
+    has_retention_gap_ = have_parts_expired();
     first_part_scn_ = first_part_scn_.value_or(scn);
+    last_part_scn_ = scn;
     append_part_marker({PartMarker::Kind::kPart, *first_part_scn_}, frame);
     frame.append(annotation);
-    pacer_.record_part(scn, writer_.batch_time);
   });
 }
 
@@ -179,14 +219,11 @@ void SlicedRun::build_record() {
     changes_size += locked.writes.prepare_change();
   }
   if (changes_size == 0) return;
-  if (first_part_scn_) {
-    append_part_marker({PartMarker::Kind::kFinal, *first_part_scn_}, annotation_chunks_.emplace_front());
-    annotation_size_ += PartMarker::kSize;
-  }
+  if (first_part_scn_) annotation_size_ += PartMarker::kSize;
   record_size_ = sizeof(RecordHeader) + changes_size + annotation_size_;
   if (record_size_ > kMaxRecordSize) return;
   check_disk_space(record_size_, 0);
-  // The log appends the receipt, with the output.
+  // The log appends the outcome record, with the output.
   frame_.reserve(sizeof(FrameHeader) + record_size_ + output_.size() + 2 * kFrameAlignment);
   frame_.resize(sizeof(FrameHeader) + sizeof(RecordHeader));
   for (const LockedPage& locked : locked_pages_) {
@@ -194,6 +231,10 @@ void SlicedRun::build_record() {
     locked.writes.append_change(locked.page->page_id, *locked.copy, frame_);
     count_work(kPageWorkCount);
   }
+  if (first_part_scn_) append_part_marker({PartMarker::Kind::kFinal, *first_part_scn_}, frame_);
+  frame_.append(std::exchange(withheld_annotation_, {}));
+  // Renewals between the slices above have shortened the annotation.
+  record_size_ = sizeof(RecordHeader) + changes_size + annotation_size_;
   for (; !annotation_chunks_.empty(); annotation_chunks_.pop_front()) {
     frame_.append(annotation_chunks_.front());
     count_work(annotation_chunks_.front().size() / kPageSize * kPageWorkCount);
@@ -207,6 +248,7 @@ void SlicedRun::commit_changes(Scn scn, Bytes& frame) {
                   RecordHeader{static_cast<uint32_t>(record_size_), static_cast<uint32_t>(annotation_size_),
                                scn, dependencies_});
   frame = std::move(frame_);
+  first_part_scn_.reset();
   for (LockedPage& locked : locked_pages_) {
     if (locked.is_written) install_copy(locked, scn, page_dependencies);
   }

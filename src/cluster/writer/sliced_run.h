@@ -29,6 +29,10 @@ class SlicedRun final : public WriterRun {
   [[nodiscard]] bool has_advanced() const { return slice_work_count_ > 0; }
   // The page that the run waits for, if another instance may hold it.
   [[nodiscard]] std::optional<PageId> get_requested_page() const;
+  // The SCN of the first part, until the run commits.
+  [[nodiscard]] std::optional<Scn> get_first_part_scn() const { return first_part_scn_; }
+  // Whether the appliers may have ended the retention of the parts before a record with the next SCN.
+  [[nodiscard]] bool have_parts_expired() const;
 
   // These three require kEnded. Outcome and output are valid unless the run has failed or is incomplete.
   [[nodiscard]] const std::optional<CommitResult>& get_failure() const { return failure_; }
@@ -56,6 +60,9 @@ class SlicedRun final : public WriterRun {
   }
   // Ends the slice if its work is done, and the run if it holds too much memory.
   void count_work(size_t unit_count) override;
+  [[nodiscard]] size_t get_max_plain_leaf_count() const override {
+    return writer_.settings.max_plain_leaf_count;
+  }
   // A page that was only read keeps its lock, but may lose its content.
   bool release_memory() override;
   [[nodiscard]] bool is_sliced() const override { return true; }
@@ -84,6 +91,11 @@ class SlicedRun final : public WriterRun {
   // Fails the run unless the sites have room for its remaining new pages and a record of `record_size`.
   void check_disk_space(uint64_t record_size, uint64_t parts_size);
   void write_parts();
+  void withhold_annotation();
+  // Commits one byte of withheld_annotation_ as a part, if the last part is a quarter of the horizon old.
+  void renew_part_retention();
+  // In SCNs; 0 without a part.
+  [[nodiscard]] uint64_t get_last_part_age() const;
   // Commits the changes of `pages`, which have `changes_size` bytes, and `annotation`.
   void commit_part(std::span<LockedPage* const> pages, uint64_t changes_size, ByteSpan annotation);
   void wait_for_pacer(Timer& poll_timer);
@@ -129,10 +141,15 @@ class SlicedRun final : public WriterRun {
 
   std::deque<Action> deferred_actions_;
   std::deque<Bytes> annotation_chunks_;
-  uint64_t annotation_size_ = 0;
+  // Follows the annotation of write_parts, and precedes that of the deferred actions.
+  Bytes withheld_annotation_;
+  uint64_t annotation_size_ = 0;                          // Of annotation_chunks_ and withheld_annotation_.
   std::optional<std::pair<PageId, size_t>> unused_page_;  // The arguments of the last report_unused_page.
   PartPacer pacer_;
   std::optional<Scn> first_part_scn_;
+  Scn last_part_scn_;
+  bool has_written_parts_ = false;  // All that precede withheld_annotation_.
+  bool has_retention_gap_ = false;  // have_parts_expired() held for one of the parts.
   uint64_t record_size_ = 0;
   uint64_t new_page_count_ = 0;  // Formatted, and in no part.
   Bytes frame_;                  // The record, after room for the frame's header.

@@ -1,5 +1,7 @@
 #include "cluster/writer/sliced_runner.h"
 
+#include "common/redo/record_parts.h"
+
 namespace redoguard {
 namespace {
 
@@ -11,6 +13,7 @@ Duration get_long_run_duration(const LogSettings& settings) { return settings.co
 
 bool SlicedRunner::run_slice() {
   if (!run_) {
+    write_rollback_parts();
     WriterTransaction* transaction = context_.transactions.find_first(ExecutionState::kAwaitingSlicedRun);
     if (transaction == nullptr) return false;
     if (std::ranges::any_of(context_.transactions.get_queue(ExecutionState::kReady),
@@ -70,25 +73,54 @@ void SlicedRunner::finish_run() {
     abort_run();
     return context_.committer.answer_transaction(transaction, failure->outcome, failure->output);
   }
+  if (run_->prepare_record() != 0 && run_->have_parts_expired()) {
+    // An export could lack the rows of those parts, so the next run writes them again.
+    context_.extend_deadline(transaction);
+    return abort_run();
+  }
   unblock_transactions(transaction);
   if (run_->is_incomplete()) {
     run_->roll_back_changes();
     context_.acquirer.request_pages(transaction, *run_);
   } else {
-    reservations_.finish_run(transaction, *run_, run_->get_outcome(), run_->get_output());
+    lock_waits_.finish_run(transaction, *run_, run_->get_outcome(), run_->get_output());
   }
   context_.committer.publish_results();
-  run_.reset();
+  destroy_run();
 }
 
 void SlicedRunner::abort_run() {
   if (!run_) return;
   run_->roll_back_changes();
-  run_.reset();
+  destroy_run();
   WriterTransaction& transaction = get_transaction();
   context_.acquirer.release_pages(transaction);
   context_.transactions.set_state(transaction, ExecutionState::kReady);
   unblock_transactions(transaction);
+}
+
+void SlicedRunner::destroy_run() {
+  rolled_back_part_scn_ = run_->get_first_part_scn();
+  run_.reset();
+}
+
+// The appliers retain the stream from the first part until they see the end of its transaction. A run can be
+// aborted while the writer must issue no SCN, so this waits for the next slice.
+void SlicedRunner::write_rollback_parts() {
+  if (const auto first_scn = std::exchange(rolled_back_part_scn_, std::nullopt))
+    write_rollback_part(*first_scn);
+  for (StreamIndex stream = 0; stream < context_.stream_count; ++stream) {
+    const Scn first_scn = context_.control->abandoned_part_scns[stream];
+    if (std::exchange(ended_part_scns_[stream], first_scn) != first_scn) write_rollback_part(first_scn);
+  }
+}
+
+// Requires that no run exists, because the marker also ends the own stream's parts below `first_scn`.
+void SlicedRunner::write_rollback_part(Scn first_scn) {
+  context_.committer.commit_part([&](Scn scn, Bytes& frame) {
+    append_rollback_part(get_own_stream(context_.identity.instance), scn, first_scn, frame);
+  });
+  context_.committer.publish_results();
 }
 
 void SlicedRunner::unblock_transactions(const WriterTransaction& lock_holder) {

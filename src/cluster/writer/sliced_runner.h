@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/writer/reservation_waits.h"
+#include "cluster/writer/row_lock_waits.h"
 #include "cluster/writer/sliced_run.h"
 
 namespace redoguard {
@@ -13,8 +13,8 @@ namespace redoguard {
 class SlicedRunner {
  public:
   // `short_run` is idle whenever a slice runs.
-  SlicedRunner(WriterContext& context, ShortRun& short_run, ReservationWaits& reservations)
-      : context_(context), short_run_(short_run), reservations_(reservations) {}
+  SlicedRunner(WriterContext& context, ShortRun& short_run, RowLockWaits& lock_waits)
+      : context_(context), short_run_(short_run), lock_waits_(lock_waits) {}
 
   // Returns true if it can continue without waiting for an event.
   bool run_slice();
@@ -39,13 +39,19 @@ class SlicedRunner {
   void extend_deadlines();
   void extend_queued_deadlines();
   void finish_run();
+  void destroy_run();
+  void write_rollback_parts();
+  void write_rollback_part(Scn first_scn);
   void unblock_transactions(const WriterTransaction& lock_holder);
   void yield_page(PageId page_id, RunPriority priority);
 
   WriterContext& context_;
   ShortRun& short_run_;
-  ReservationWaits& reservations_;
+  RowLockWaits& lock_waits_;
   std::unique_ptr<SlicedRun> run_;
+  // The first part of the last run, if that rolled back and the redo does not show it yet.
+  std::optional<Scn> rolled_back_part_scn_;
+  ScnVector ended_part_scns_;  // The WriterControl::abandoned_part_scns that have their rollback part.
   TimePoint next_extension_time_;
   DemandPage own_demand_;
   std::array<DemandPage, kMaxStreamCount> demands_;  // By the sender's own stream.

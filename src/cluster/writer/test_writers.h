@@ -185,6 +185,10 @@ class PrimaryWriterTest : public testing::Test {
 
   void apply_record(const Record& record) {
     max_record_size_ = std::max<uint64_t>(max_record_size_, record.header.size);
+    if (const std::optional<PartMarker> marker = find_part_marker(record)) {
+      part_markers_.push_back(*marker);
+      part_scns_.push_back(record.header.scn);
+    }
     for (ByteSpan changes = record.changes; !changes.empty();) {
       const PageChange change = take_page_change(changes);
       if (change.header.is_format != 0) damaged_page_ids_.erase(change.header.page_id);
@@ -293,6 +297,8 @@ class PrimaryWriterTest : public testing::Test {
   bool accepts_redo_ = true;
   bool protects_redo_ = true;
   uint64_t max_record_size_ = 0;
+  std::vector<PartMarker> part_markers_;
+  std::vector<Scn> part_scns_;          // Of the records with `part_markers_`.
   std::vector<Bytes> exported_values_;  // Of the last transaction.
 };
 

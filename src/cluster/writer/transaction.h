@@ -26,7 +26,7 @@ struct WriterTransaction : TransactionNode {
     kAwaitingPage,  // In the queue of needed_pages[pinned_count].
     kAwaitingValues,
     kAwaitingUnlock,  // It needs a page that the sliced run has locked.
-    kAwaitingReservation,
+    kAwaitingRowLock,
     kAwaitingSlicedRun,
     kInSlicedRun,
     kCount,
@@ -49,13 +49,12 @@ struct WriterTransaction : TransactionNode {
   size_t pinned_count = 0;                       // This prefix of needed_pages is pinned.
   std::shared_ptr<FetchedValues> values;         // nullptr until it reads a value.
   std::optional<RunPriority> priority;           // From its first sliced run.
-  uint64_t wait_id = 0;                          // From its first kAwaitingReservation on.
-  TimePoint
-      resumption_deadline;  // After it, a granted reservation answers the session instead of running again.
+  uint64_t wait_id = 0;                          // From its first kAwaitingRowLock on.
+  TimePoint resumption_deadline;  // After it, a granted lock answers the session instead of running again.
 
-  // A short read takes no locks.
+  // A point lookup takes no locks.
   void escalate_to_slices() {
-    if (task.header.kind == TaskKind::kShortRead) return;
+    if (task.header.kind == TaskKind::kPointLookup) return;
     is_sliced = is_escalated = true;
     run_count = 0;
   }

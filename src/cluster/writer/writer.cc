@@ -16,7 +16,7 @@ Writer::Writer(Runtime& runtime, InstanceIdentity identity, WriterSettings setti
         if (primary_) primary_->schedule_batch();
       }) {
   handle_peer_messages<RequestPage, TransferPage, GrantPage, ReleasePage, ReplaceHint, DemandPage,
-                       ReservePages, ReportLongRun>();
+                       AnnounceRowLocks, AcknowledgeRowLocks, RevokeRowLocks, ReportLongRun>();
   handle_link_messages(server_, [this] { return primary_ ? &primary_->get_context().links : nullptr; });
 }
 

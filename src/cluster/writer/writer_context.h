@@ -23,7 +23,7 @@ struct WriterContext {
   PageOwnership ownership{loop, identity.site, settings, links, page_callbacks};
   TransactionTable<WriterTransaction> transactions;
   PageAcquirer acquirer{ownership, transactions};
-  AccessSampler sampler{executor};
+  AccessSampler sampler{executor, identity.instance};
   Committer committer{channel, log_settings.reference_horizon, transactions, ownership, acquirer, sampler};
   TimePoint batch_time;
   // From the last WriterInput.

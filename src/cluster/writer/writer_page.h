@@ -34,6 +34,7 @@ struct alignas(64) WriterPage {
   Scn own_change_scn;        // The last record of this writer that changed the page.
   ScnVector dependencies;
   uint64_t generation = 0;
+  uint64_t announcement_number = 0;  // See AnnouncementTracker.
   TransactionQueue<WriterTransaction> waiters;
 
   // Once another instance has asked for the page, only existing pins keep it in use.

@@ -1,3 +1,3 @@
 redoguard_add_component(admin
-  DEPENDS redoguard_operator redoguard_etcd redoguard_io redoguard_tools)
-set_source_files_properties(process_description.cc PROPERTIES COMPILE_DEFINITIONS REDOGUARD_VERSION="${PROJECT_VERSION}")
+  DEPENDS redoguard_operator redoguard_etcd redoguard_exports redoguard_io redoguard_tools)
+target_compile_definitions(redoguard_admin PRIVATE REDOGUARD_VERSION="${PROJECT_VERSION}")

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "cluster/operator/operator_client.h"
+#include "commands/admin/relayed_store.h"
 #include "platform/etcd/etcd_store.h"
 #include "platform/io/io_runtime.h"
 
@@ -16,7 +17,10 @@ class ClusterSession {
   ClusterSession(std::unique_ptr<IoRuntime> runtime, const Config& config, Arguments... arguments)
       : runtime_(std::move(runtime)),
         loop_(runtime_->create_loop("admin")),
-        client_(loop_, config.get_topology(), make_etcd_store_factory(config), arguments...) {
+        client_(loop_, config.get_topology(),
+                config.credentials.is_backup_only() ? make_relayed_store_factory(config.list_site_names())
+                                                    : make_etcd_store_factory(config),
+                arguments...) {
     runtime_->start_threads();
   }
   ~ClusterSession() { runtime_->stop_threads(); }

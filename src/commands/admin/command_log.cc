@@ -23,7 +23,8 @@ struct LogRoleCommand {
 };
 
 LogRoleCommand describe_command(const CLI::App& command) {
-  std::string text = command.get_name();
+  const CLI::App* parent = command.get_parent();
+  std::string text = (parent->get_parent() != nullptr ? parent->get_name() + " " : "") + command.get_name();
   for (const CLI::Option* option : command.get_options()) {
     if (option->empty()) continue;
     text += fmt::format(" {}{}", option->nonpositional() ? option->get_name() + "=" : "",

@@ -2,19 +2,25 @@
 
 #include <unistd.h>
 
+#include <fstream>
+#include <iostream>
+
 #include "commands/admin/cluster_session.h"
 #include "commands/admin/command_log.h"
+#include "commands/admin/process_commands.h"
 #include "commands/admin/process_description.h"
 #include "commands/admin/progress_bar.h"
 #include "commands/admin/reports.h"
 #include "commands/admin/table_checks.h"
-#include "commands/admin/transaction_export.h"
+#include "commands/exports/line_cipher.h"
+#include "commands/exports/transaction_export.h"
 #include "platform/config/command.h"
 
 namespace redoguard {
 namespace {
 
 constexpr Duration kWatchInterval = 1s;
+constexpr Duration kCommitFiguresTimeout = 250ms;
 constexpr Duration kOpeningRecordTimeout = 2s;
 constexpr Duration kEpochAdoptionTimeout = 5s;
 
@@ -77,6 +83,7 @@ CopyOptions make_copy_options(const Config& config, const RoleArguments& argumen
   if (!arguments.skips_export) {
     const ExportOptions export_options{arguments.site, arguments.export_file, arguments.settings.is_dry_run};
     options.export_transactions = std::bind_front(export_transactions, std::cref(config), export_options);
+    options.find_lost_commit = std::bind_front(compare_with_primary, std::cref(config), arguments.site);
     options.download_export = std::bind_front(download_export, std::cref(config), export_options);
   }
   return options;
@@ -94,6 +101,11 @@ void add_failover_command(CLI::App& app) {
   command
       .add_option("--sites-off", arguments->failover.sites_off,
                   "Your statement that these sites are switched off; needed when etcd has no majority")
+      ->delimiter(',')
+      ->type_name("SITE,...");
+  command
+      .add_option("--storage-off", arguments->failover.storage_off_sites,
+                  "Your statement that the storage services of these sites have stopped")
       ->delimiter(',')
       ->type_name("SITE,...");
   add_protection_option(command, "--protection", arguments->failover.protection_mode,
@@ -121,8 +133,61 @@ void add_protection_command(CLI::App& app) {
       });
   add_protection_option(command, "mode", arguments->failover.protection_mode, "The protection mode")
       ->required();
-  command.add_option("--sync-standby", arguments->site, "The synchronous standby; default unchanged")
-      ->type_name("SITE");
+  command
+      .add_option("--sync-standby", arguments->site,
+                  "The synchronous standbys, in the order of preference; default unchanged")
+      ->type_name("SITE,...");
+}
+
+void add_maintenance_commands(CLI::App& app) {
+  CLI::App& parent =
+      *app.add_subcommand("maintenance", "Move the roles off a site, and back")->require_subcommand(1);
+  const auto add_step = [&parent](const std::string& name, const std::string& description, auto procedure) {
+    const auto arguments = std::make_shared<RoleArguments>();
+    arguments->settings.opening_record_timeout = kOpeningRecordTimeout;
+    arguments->settings.epoch_adoption_timeout = kEpochAdoptionTimeout;
+    add_role_command(parent, name, description, arguments,
+                     [arguments, procedure](const Config&, OperatorClient& client, auto callback) {
+                       (client.*procedure)(arguments->site, callback);
+                     })
+        .add_option("site", arguments->site, "The site")
+        ->required();
+  };
+  add_step("begin", "Give the site's roles to other sites, and return once it can be stopped",
+           &OperatorClient::begin_maintenance);
+  add_step("end", "Wait until the site has caught up, and give it its roles back",
+           &OperatorClient::end_maintenance);
+}
+
+Result<> print_decrypted_export(const std::filesystem::path& key_file, const std::filesystem::path& file) {
+  return Cipher::load_key(key_file).and_then([&](const Cipher& cipher) -> Result<> {
+    std::ifstream input(file);
+    if (!input)
+      return make_error(ErrorCode::kIoError, "cannot open file={}: {}", file.string(),
+                        std::system_category().message(errno));
+    return decrypt_lines(cipher, input, std::cout);
+  });
+}
+
+void add_decryption_command(CLI::App& app) {
+  struct Arguments {
+    std::filesystem::path file;
+    std::filesystem::path key_file;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = add_command_with_config_loader(
+      app, "decrypt-export", "Print an encrypted export as JSON Lines",
+      [arguments](const ConfigLoader& load_file) {
+        if (!arguments->key_file.empty()) return print_decrypted_export(arguments->key_file, arguments->file);
+        return load_file().and_then([&](const Config& config) -> Result<> {
+          if (config.export_key_file.empty())
+            return make_error(ErrorCode::kInvalidArgument, "export_key_file is not set; use --key-file");
+          return print_decrypted_export(config.export_key_file, arguments->file);
+        });
+      });
+  command.add_option("FILE", arguments->file, "The export")->required()->type_name("FILE");
+  command.add_option("--key-file", arguments->key_file, "The key; default export_key_file")
+      ->type_name("FILE");
 }
 
 void add_rejoin_command(CLI::App& app) {
@@ -158,28 +223,36 @@ void add_seed_command(CLI::App& app) {
 struct ReportArguments {
   bool is_json = false;
   bool is_watching = false;
+  bool checks_health = false;
+  bool shows_commits = false;
 };
 
 CLI::App& add_report_command(CLI::App& app, const std::string& name, const std::string& description,
                              const std::shared_ptr<ReportArguments>& arguments,
-                             std::string (*format_text)(const ClusterStatus&),
-                             std::string (*format_json)(const ClusterStatus&)) {
+                             std::string (*format_text)(const StatusReport&),
+                             std::string (*format_json)(const StatusReport&)) {
   CLI::App& command = add_cluster_command(app, name, description, [=](const Config& config) -> Result<> {
     Result<std::unique_ptr<IoRuntime>> runtime = IoRuntime::create_for_client(config);
     if (!runtime) return tl::unexpected(runtime.error());
-    ClusterSession<StatusCollector> session(std::move(*runtime), config);
+    const ProcessDescription own_description = describe_process(config, (*runtime)->get_credentials_digest());
+    ClusterSession<StatusCollector> session(std::move(*runtime), config, kDefaultStatusTimeout,
+                                            kDefaultMaxStatusTimeout);
+    const auto client = BlockingClient::create_client(config);
+    if (!client) return tl::unexpected(client.error());
     const bool redraws = arguments->is_watching && !arguments->is_json && isatty(STDOUT_FILENO) != 0;
     while (true) {
-      auto status = session.wait_for_result<ClusterStatus>(
-          [](StatusCollector& collector, auto callback) { collector.collect_status(callback); });
-      status.processes["this command"] = describe_process(config);
+      StatusReport status{session.wait_for_result<ClusterStatus>(
+          [](StatusCollector& collector, auto callback) { collector.collect_status(callback); })};
+      if (arguments->shows_commits)
+        status.commits = fetch_commit_figures(**client, status, kCommitFiguresTimeout);
+      status.processes["this command"] = own_description;
       fmt::print("{}{}", redraws ? "\x1b[H\x1b[2J" : "",
                  (arguments->is_json ? format_json : format_text)(status));
       if (std::fflush(stdout) != 0) return make_error(ErrorCode::kIoError, "cannot write to standard output");
       if (arguments->is_watching) {
         std::this_thread::sleep_for(kWatchInterval);
       } else if (status.state.record) {
-        return {};
+        return arguments->checks_health ? check_cluster_health(status) : Result<>();
       } else {
         return make_error(ErrorCode::kUnavailable, "{}",
                           status.state.has_store_majority
@@ -195,17 +268,25 @@ CLI::App& add_report_command(CLI::App& app, const std::string& name, const std::
 }  // namespace
 
 void register_admin_commands(CLI::App& app) {
-  const auto status_arguments = std::make_shared<ReportArguments>();
-  add_report_command(app, "status", "Show the primary, the protection, failover readiness and lag",
-                     status_arguments, format_status_text, format_status_json)
-      .add_flag("--watch", status_arguments->is_watching, "Repeat every second");
+  const auto status_arguments = std::make_shared<ReportArguments>(ReportArguments{.shows_commits = true});
+  CLI::App& status =
+      add_report_command(app, "status", "Show the primary, the protection, failover readiness and lag",
+                         status_arguments, format_status_text, format_status_json);
+  status.add_flag("--watch", status_arguments->is_watching, "Repeat every second");
+  status
+      .add_flag("--check", status_arguments->checks_health,
+                "Exit with 1 unless commits are accepted and protected, and a failover is ready")
+      ->excludes("--watch");
   add_report_command(app, "history", "Show every epoch with its cut, loss and promotion times",
                      std::make_shared<ReportArguments>(), format_history_text, format_history_json);
   add_failover_command(app);
   add_switchover_command(app);
   add_protection_command(app);
+  add_maintenance_commands(app);
+  add_decryption_command(app);
   add_rejoin_command(app);
   add_seed_command(app);
+  register_process_control_commands(app);
 }
 
 }  // namespace redoguard

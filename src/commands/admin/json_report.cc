@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/control/kept_file.h"
+#include "cluster/control/protection_terms.h"
 #include "commands/admin/reports.h"
 
 namespace redoguard {
@@ -101,12 +102,13 @@ std::string format_line(const Json& json) {
 
 }  // namespace
 
-std::string format_status_json(const ClusterStatus& status) {
+std::string format_status_json(const StatusReport& status) {
   const std::optional<ClusterRecord>& record = status.state.record;
   const ClusterConfiguration configuration = record ? record->configuration : ClusterConfiguration{};
   Json json{{"epoch", record ? make_json(configuration.epoch) : Json()},
             {"primary", make_json(configuration.primary_site)},
             {"synchronous_standby", make_json(configuration.synchronous_site)},
+            {"standby_sites", record ? Json(get_standby_sites(*record)) : Json()},
             {"protection",
              {{"configured", record ? Json(get_protection_mode_name(configuration.protection_mode)) : Json()},
               {"actual", make_json(status.actual_protection)}}},
@@ -117,16 +119,25 @@ std::string format_status_json(const ClusterStatus& status) {
             {"automatic_failover", make_json(status.is_failover_automatic)},
             {"versions", Json::object()},
             {"differences", list_differences(status.processes)}};
+  json["repair"] = record ? make_json(describe_standby_repair(status)) : Json();
+  json["commits"] = !status.commits
+                        ? Json()
+                        : Json{{"per_second", status.commits->rate},
+                               {"mean_latency_ms", make_json(status.commits->mean_latency)},
+                               {"max_p99_latency_ms", make_json(status.commits->max_p99_latency)}};
+  json["maintenance_sites"] = record ? Json::array() : Json();
+  for (size_t index = 0; record && index < record->maintenance_sites.size(); ++index)
+    json["maintenance_sites"].push_back(record->maintenance_sites[index].site);
   json["backups"] = Json::array();
-  for (const auto& [claim, lag, gap] : status.backups) {
-    json["backups"].push_back({{"directory", claim.directory},
-                               {"following", claim.is_followed},
-                               {"source", claim.source_site},
-                               {"archived_scn", claim.archived_scn.value},
+  for (const auto& [progress, lag, gap] : status.backups) {
+    json["backups"].push_back({{"directory", progress.directory},
+                               {"following", progress.is_followed},
+                               {"source", progress.source_site},
+                               {"archived_scn", progress.archived_scn.value},
                                {"lag_ms", make_json(lag)},
-                               {"restorable", claim.is_restorable},
+                               {"restorable", progress.is_restorable},
                                {"gap", make_json(gap)},
-                               {"failure", make_json(claim.failure)}});
+                               {"failure", make_json(progress.failure)}});
   }
   for (const StoreMemberStatus& member : status.state.store_members) {
     json["etcd_members"][member.name] = {{"reachable", member.is_reachable},
@@ -139,14 +150,14 @@ std::string format_status_json(const ClusterStatus& status) {
   return format_line(json);
 }
 
-std::string format_history_json(const ClusterStatus& status) {
+std::string format_history_json(const StatusReport& status) {
   Json epochs = Json::array();
   for (size_t index = 0; status.state.record && index < status.state.record->history.size(); ++index) {
     epochs.push_back(describe_epoch(*status.state.record, index));
   }
   Json changes = Json::array();
   if (status.state.record) {
-    for (const ProtectionChange& change : status.state.record->protection_changes) {
+    for (const ProtectionChange& change : list_protection_changes(*status.state.record)) {
       changes.push_back({{"time", make_json(change.time)},
                          {"epoch", change.epoch.value},
                          {"mode", get_protection_mode_name(change.mode)},

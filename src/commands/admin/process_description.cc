@@ -2,8 +2,10 @@
 
 namespace redoguard {
 
-ProcessDescription describe_process(const Config& config) {
-  ProcessDescription description{REDOGUARD_VERSION};
+std::string get_release_name() { return REDOGUARD_VERSION; }
+
+ProcessDescription describe_process(const Config& config, const std::string& credentials_digest) {
+  ProcessDescription description{get_release_name()};
   const auto add_setting = [&](std::string name, const auto& value) {
     description.settings.push_back({std::move(name), fmt::format("{}", value)});
   };
@@ -25,8 +27,12 @@ ProcessDescription describe_process(const Config& config) {
   for (const RouteConfig& route : config.routes) {
     add_setting(fmt::format("route from {} to {}", route.from, route.to), route.host);
   }
+  add_setting("credentials", credentials_digest);
   add_setting("database_name", config.database_name);
   add_setting("automatic_failover", config.automatic_failover);
+  add_setting("automatic_page_repair", config.automatic_page_repair);
+  add_setting("failover_timeout", fmt::format("{}ms", config.failover_timeout / 1ms));
+  add_setting("isolation_timeout", fmt::format("{}ms", config.isolation_timeout / 1ms));
   add_setting("assisted_shipping", config.assisted_shipping);
   add_setting("cache_size", config.cache_size);
   add_setting("redo_retention", config.redo_retention);
@@ -36,18 +42,24 @@ ProcessDescription describe_process(const Config& config) {
   add_setting("apply_threads", config.apply_threads);
   add_setting("max_connections", config.max_connections);
   add_setting("client_tls", config.client_tls);
+  add_setting("encrypts_exports", !config.export_key_file.empty());
   add_setting("tls_on_loopback", config.tls_on_loopback);
   add_setting("log_level", config.log_level);
   add_setting("slow_transaction_threshold", fmt::format("{}ms", config.slow_transaction_threshold / 1ms));
+  add_setting("row_lock_idle_timeout", fmt::format("{}ms", config.row_lock_idle_timeout / 1ms));
+  add_setting("temporary_directory", config.temporary_directory.string());
+  add_setting("temporary_file_limit", config.temporary_file_limit);
   return description;
 }
 
-ProcessDescriber::ProcessDescriber(Runtime& runtime, const Config& config)
+ProcessDescriber::ProcessDescriber(Runtime& runtime)
     : loop_(runtime.create_loop("describer")), server_(loop_, Service::kProcess) {
   server_.handle_request<GetProcessDescription>(
-      [this, description = describe_process(config)](GetProcessDescription, auto responder) {
-        server_.send_response(responder, description);
-      });
+      [this](GetProcessDescription, auto responder) { server_.send_response(responder, description_); });
+}
+
+void ProcessDescriber::set_description(ProcessDescription description) {
+  loop_.post_task([this, description = std::move(description)] { description_ = description; });
 }
 
 }  // namespace redoguard

@@ -6,13 +6,17 @@
 namespace redoguard {
 
 // Omits paths and cores, which belong to one machine, and the initial roles, which no process reads.
-[[nodiscard]] ProcessDescription describe_process(const Config& config);
+[[nodiscard]] ProcessDescription describe_process(const Config& config,
+                                                  const std::string& credentials_digest = "");
+[[nodiscard]] std::string get_release_name();
 
 // Answers GetProcessDescription on its own loop.
 class ProcessDescriber {
  public:
-  ProcessDescriber(Runtime& runtime, const Config& config);
+  explicit ProcessDescriber(Runtime& runtime);
 
+  // Thread-safe.
+  void set_description(ProcessDescription description);
   // For the other requests of Service::kProcess.
   [[nodiscard]] RpcServer& get_server() { return server_; }
   [[nodiscard]] EventLoop& get_loop() { return loop_; }
@@ -20,6 +24,7 @@ class ProcessDescriber {
  private:
   EventLoop& loop_;
   RpcServer server_;
+  ProcessDescription description_;
 };
 
 }  // namespace redoguard

@@ -2,13 +2,21 @@
 
 // The output of `redoguard status` and `redoguard history`. docs/operations.md describes the fields.
 
-#include "cluster/operator/status_collector.h"
+#include "commands/admin/commit_figures.h"
 
 namespace redoguard {
 
-[[nodiscard]] std::string format_status_text(const ClusterStatus& status);
-[[nodiscard]] std::string format_status_json(const ClusterStatus& status);
-[[nodiscard]] std::string format_history_text(const ClusterStatus& status);
-[[nodiscard]] std::string format_history_json(const ClusterStatus& status);
+struct StatusReport : ClusterStatus {
+  std::optional<CommitFigures> commits;
+};
+
+[[nodiscard]] std::string format_status_text(const StatusReport& status);
+[[nodiscard]] std::string format_status_json(const StatusReport& status);
+[[nodiscard]] std::string format_history_text(const StatusReport& status);
+[[nodiscard]] std::string format_history_json(const StatusReport& status);
+// What restores protected commits while the synchronous standby is lost; otherwise empty. Requires a record.
+[[nodiscard]] std::string describe_standby_repair(const ClusterStatus& status);
+// Fails unless commits are accepted and protected, and a failover is ready. Requires a record.
+[[nodiscard]] Result<> check_cluster_health(const ClusterStatus& status);
 
 }  // namespace redoguard

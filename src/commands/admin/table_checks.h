@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/operator/source_check.h"
+#include "cluster/operator/table_checks.h"
 #include "platform/config/config.h"
 
 namespace redoguard {

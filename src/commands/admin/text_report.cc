@@ -1,6 +1,10 @@
 #include <fmt/ranges.h>
 
+#include "cluster/control/maintenance_rules.h"
+#include "cluster/control/protection_terms.h"
+#include "cluster/control/standby_selection.h"
 #include "commands/admin/reports.h"
+#include "common/base/wall_time.h"
 
 namespace redoguard {
 namespace {
@@ -21,7 +25,8 @@ std::string format_figure(const std::optional<T>& value) {
 bool is_standby(const SiteReport& site) { return site.role == "synchronous" || site.role == "asynchronous"; }
 
 std::optional<Duration> get_transport_lag(const SiteReport& site) {
-  if (site.streams.empty()) return std::nullopt;
+  const auto is_unknown = [](const StreamReport& stream) { return !stream.transport_lag; };
+  if (site.streams.empty() || std::ranges::any_of(site.streams, is_unknown)) return std::nullopt;
   return std::ranges::max(site.streams, {}, &StreamReport::transport_lag).transport_lag;
 }
 
@@ -75,9 +80,9 @@ std::string describe_loss(const ClusterStatus& status) {
       parts.push_back(fmt::format("commits after SCN {} ({}) with site {}", site.branch_loss->scn,
                                   format_wall_time(site.branch_loss->time), site.name));
     } else if (is_standby(site)) {
-      parts.push_back(fmt::format("commits after SCN {} (the last {}) with site {}",
-                                  format_figure(site.watermark_scn), format_figure(get_transport_lag(site)),
-                                  site.name));
+      const std::optional<Duration> lag = get_transport_lag(site);
+      parts.push_back(fmt::format("commits after SCN {} ({}) with site {}", format_figure(site.watermark_scn),
+                                  lag ? "the last " + format_figure(lag) : "time unknown", site.name));
     }
   }
   return parts.empty() ? "unknown: no standby is reachable" : fmt::format("{}", fmt::join(parts, "; "));
@@ -96,7 +101,8 @@ std::string format_site_row(const SiteReport& site, const SiteStatus* status) {
                      format_figure(site.apply_lag));
 }
 
-std::string format_site_notes(const SiteReport& site, const ClusterConfiguration& configuration) {
+std::string format_site_notes(const SiteReport& site, const ClusterStatus& status) {
+  const ClusterConfiguration& configuration = status.state.record->configuration;
   std::string text;
   // The first reason of these sites only repeats their role.
   const bool is_reason_implied = !site.reasons.empty() && site.name != configuration.synchronous_site &&
@@ -113,7 +119,10 @@ std::string format_site_notes(const SiteReport& site, const ClusterConfiguration
                         site.name, *site.limiting_stream + 1, format_figure(limiting.transport_lag),
                         format_figure(limiting.shipper));
   }
-  for (StreamIndex stream = 0; stream < site.streams.size(); ++stream) {
+  // The further streams have no instance of their own.
+  const auto primary = std::ranges::find(status.sites, configuration.primary_site, &SiteReport::name);
+  const size_t owned_count = primary == status.sites.end() ? 0 : primary->instance_count;
+  for (StreamIndex stream = 0; stream < std::min(owned_count, site.streams.size()); ++stream) {
     const std::optional<InstanceId>& shipper = site.streams[stream].shipper;
     if (shipper && get_own_stream(*shipper) != stream) {
       text += fmt::format("{}: thread {} is shipped by instance {}\n", site.name, stream + 1, *shipper);
@@ -122,33 +131,81 @@ std::string format_site_notes(const SiteReport& site, const ClusterConfiguration
   return text;
 }
 
+std::string format_commit_line(const std::optional<CommitFigures>& commits) {
+  if (!commits) return {};
+  const std::string text = fmt::format("Commits     {:.{}f}/s in the last {} s", commits->rate,
+                                       commits->rate < 10 ? 1 : 0, kCommitWindowDuration / 1s);
+  if (!commits->mean_latency) return text + "\n";
+  return fmt::format("{}, mean {}, p99 {} {}\n", text, format_figure(commits->mean_latency),
+                     commits->max_p99_latency ? "at most" : "above",
+                     format_figure(std::optional(commits->max_p99_latency.value_or(kLatencyBounds.back()))));
+}
+
 std::string format_backup_lines(const ClusterStatus& status) {
   std::string text;
-  for (const auto& [claim, lag, gap] : status.backups) {
+  for (const auto& [progress, lag, gap] : status.backups) {
     text += fmt::format(
-        "Backup      {}: {} from site {}, archived up to SCN {}, lag {}{}{}{}\n", claim.directory,
-        claim.is_followed ? "following" : "single run", claim.source_site, claim.archived_scn,
-        format_figure(std::optional(lag)), claim.is_restorable ? "" : "; the base backup is unfinished",
-        gap.empty() ? "" : "; GAP: " + gap, claim.failure.empty() ? "" : "; FAILING: " + claim.failure);
+        "Backup      {}: {} from site {}, archived up to SCN {}, lag {}{}{}{}\n", progress.directory,
+        progress.is_followed ? "following" : "single run", progress.source_site, progress.archived_scn,
+        format_figure(lag), progress.is_restorable ? "" : "; the base backup is unfinished",
+        gap.empty() ? "" : "; GAP: " + gap, progress.failure.empty() ? "" : "; FAILING: " + progress.failure);
   }
   return text;
 }
 
 }  // namespace
 
-std::string format_status_text(const ClusterStatus& status) {
+std::string describe_standby_repair(const ClusterStatus& status) {
+  if (status.actual_protection != "blocked" && status.actual_protection != "degraded") return {};
+  const ClusterRecord& record = *status.state.record;
+  const ClusterConfiguration& configuration = record.configuration;
+  const std::string& lost_site = configuration.synchronous_site;
+  std::string text = fmt::format("bring site {} back", lost_site);
+  const auto substitute = std::ranges::find_if(status.sites, [&](const SiteReport& site) {
+    return site.role == "asynchronous" && check_standby_candidate(record, site.name, status.state.statuses);
+  });
+  if (substitute != status.sites.end()) {
+    // The primary returns to the preceding sites of the list by itself.
+    std::vector<std::string> sites = get_standby_sites(record);
+    if (std::ranges::count(sites, substitute->name) == 0) sites.push_back(substitute->name);
+    return fmt::format("{}, or run `redoguard set-protection {} --sync-standby {}`", text,
+                       get_protection_mode_name(configuration.protection_mode), fmt::join(sites, ","));
+  }
+  if (configuration.is_degraded) return text;
+  return text + ", or commit without protection after `redoguard set-protection maximum-availability`";
+}
+
+Result<> check_cluster_health(const ClusterStatus& status) {
+  const ClusterConfiguration& configuration = status.state.record->configuration;
+  if (status.accepts_commits != true) return make_error(ErrorCode::kConflict, "{}", describe_commits(status));
+  if (!configuration.requires_standby() ||
+      status.actual_protection != get_protection_mode_name(configuration.protection_mode)) {
+    return make_error(ErrorCode::kConflict, "protected: {}", describe_protection(status));
+  }
+  if (std::ranges::none_of(status.sites,
+                           [](const SiteReport& site) { return site.is_failover_ready == true; })) {
+    return make_error(ErrorCode::kConflict, "failover: {}", describe_failover(status));
+  }
+  return {};
+}
+
+std::string format_status_text(const StatusReport& status) {
   if (!status.state.record) return {};
   const ClusterConfiguration& configuration = status.state.record->configuration;
+  const std::string repair = describe_standby_repair(status);
   std::string text = fmt::format(
-      "Primary     site {}, epoch {}, {}\nProtected   {}\nFailover    {}\nWould lose  {}\n{}\n",
+      "Primary     site {}, epoch {}, {}\nProtected   {}\nFailover    {}\nWould lose  {}\n{}{}{}\n",
       configuration.primary_site, configuration.epoch, describe_commits(status), describe_protection(status),
-      describe_failover(status), describe_loss(status), format_backup_lines(status));
+      describe_failover(status), describe_loss(status), repair.empty() ? "" : "Repair      " + repair + "\n",
+      format_commit_line(status.commits), format_backup_lines(status));
   text += "SITE   ROLE          INSTANCES  RECEIVER     WATERMARK     PUBLISHED TRANSPORT LAG   APPLY LAG\n";
   std::string notes = format_store_notes(status.state);
   for (const SiteReport& site : status.sites) {
     const SiteStatus* site_status = find_site_status(status.state.statuses, site.name);
     text += format_site_row(site, site_status);
-    notes += format_site_notes(site, configuration);
+    if (const Result<> result = check_not_in_maintenance(*status.state.record, site.name); !result)
+      notes += fmt::format("{}: {}\n", site.name, result.error().message);
+    notes += format_site_notes(site, status);
     if (site_status != nullptr && !site_status->control.export_file.empty()) {
       notes += fmt::format("{}: exported unacknowledged transactions to {} on its storage host\n", site.name,
                            site_status->control.export_file);
@@ -158,7 +215,7 @@ std::string format_status_text(const ClusterStatus& status) {
   return notes.empty() ? text : text + "\n" + notes;
 }
 
-std::string format_history_text(const ClusterStatus& status) {
+std::string format_history_text(const StatusReport& status) {
   std::string text;
   for (size_t index = 0; status.state.record && index < status.state.record->history.size(); ++index) {
     const EpochRecord& epoch = status.state.record->history[index];
@@ -175,7 +232,7 @@ std::string format_history_text(const ClusterStatus& status) {
     if (index == 0) continue;
     const EpochCut& cut = status.state.record->configuration.cuts[index - 1];
     const auto format_step = [&](WallTime time) {
-      return format_figure(std::optional<Duration>(time - promotion.requested_time));
+      return format_figure(get_age(promotion.requested_time, time));
     };
     // The primary records the time half a lease after it opens.
     const bool is_current = index + 1 == status.state.record->history.size();
@@ -190,9 +247,9 @@ std::string format_history_text(const ClusterStatus& status) {
     if (!promotion.sites_off.empty())
       text += fmt::format("  off    {}\n", fmt::join(promotion.sites_off, ", "));
   }
-  if (!status.state.record || status.state.record->protection_changes.empty()) return text;
+  if (!status.state.record || list_protection_changes(*status.state.record).empty()) return text;
   text += "\nprotection changes\n";
-  for (const ProtectionChange& change : status.state.record->protection_changes) {
+  for (const ProtectionChange& change : list_protection_changes(*status.state.record)) {
     text += fmt::format("  {}  in epoch {}, {}{}, synchronous standby {}\n", format_wall_time(change.time),
                         change.epoch, get_protection_mode_name(change.mode),
                         change.is_degraded ? " (degraded)" : "",

@@ -1,1 +1,3 @@
-redoguard_add_component(backup DEPENDS redoguard_admin redoguard_tools)
+find_package(PostgreSQL REQUIRED GLOBAL)
+redoguard_add_component(backup
+  DEPENDS redoguard_admin redoguard_encryption redoguard_object_store redoguard_tools PostgreSQL::PostgreSQL)

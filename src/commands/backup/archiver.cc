@@ -5,10 +5,11 @@
 #include "commands/backup/base_copier.h"
 #include "commands/backup/base_plan.h"
 #include "commands/backup/base_repair.h"
-#include "commands/backup/maintenance.h"
+#include "commands/backup/expirer.h"
+#include "commands/backup/file_checker.h"
 #include "commands/backup/redo_copier.h"
 #include "commands/backup/source_selection.h"
-#include "common/protocol/damage_prefixes.h"
+#include "common/base/wall_time.h"
 #include "common/protocol/stream_positions.h"
 
 namespace redoguard::backup {
@@ -16,11 +17,14 @@ namespace {
 
 constexpr Duration kCopyDuration = 1s;          // Of the redo and of the base backup, between two commits.
 constexpr Duration kPageCheckDuration = 250ms;  // Per step with --follow.
+constexpr Duration kFileCheckDuration = 500ms;  // Per step.
 constexpr Duration kFollowInterval = 500ms;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kClaimTimeout = 5s;
 // A site that has failed is avoided for this long.
 constexpr Duration kFailureMemory = 30s;
+// A site whose newest redo is this old has stopped receiving.
+constexpr Duration kMaxReceivingRedoAge = 5s;
 // A site that is restarting may have the missing redo.
 constexpr Duration kGapDelay = 10s;
 // How long a single run waits for the protection of the newest commits.
@@ -29,6 +33,8 @@ constexpr size_t kMaxFailureSize = 500;
 constexpr int kMaxBaseAttemptCount = 4;  // Of a single run.
 
 using ApplierStatuses = std::map<std::string, ApplierStatus>;
+
+Scn get_initial_checked_scn(const Series* series) { return series == nullptr ? Scn{} : series->last_scn; }
 
 class Archiver {
  public:
@@ -40,24 +46,29 @@ class Archiver {
         directory_(options.directory, Access::kCreate),
         catalog_(directory_.get_catalog()),
         redo_copier_(cluster_, directory_, throttle_),
-        page_checker_(directory_, catalog_.find_open_series() == nullptr ? Scn{} : get_series().last_scn) {}
+        file_checker_(directory_, list_referenced_files(catalog_)),
+        page_checker_(directory_, get_initial_checked_scn(catalog_.find_open_series())) {
+    if (options.expiry_age) expirer_.emplace(directory_, *options.expiry_age);
+  }
 
   std::string run_steps() {
-    if (options_.is_full) remove_damaged_unfinished_base();
     const Series* series = catalog_.find_open_series();
     const bool resumes = series != nullptr && !series->is_restorable(series->bases.back());
-    needs_base_ =
-        options_.is_full ? !resumes || series->bases.back().reuses_values : !resumes && !options_.follows;
-    if (catalog_.sequence != 0) expire_old_backups();
+    needs_base_ = !resumes && !options_.follows;
+    needs_full_base_ = options_.is_full || (resumes && !series->bases.back().reuses_values);
     while (true) {
       try {
         const bool is_busy = execute_step();
+        if (!check_required_files()) continue;
+        const bool is_checking_files = has_unchecked_files();
+        if (!is_checking_files && !std::exchange(inherited_failure_, {}).empty()) store_claims();
         if (options_.follows) {
+          if (!is_checking_files) continue_expiry();
           check_pages(Clock::now() + kPageCheckDuration);
-        } else if (is_finished() && check_pages(TimePoint::max())) {
+        } else if (!is_checking_files && is_finished() && check_pages(TimePoint::max())) {
           return finish_run();
         }
-        if (is_busy) continue;
+        if (is_busy || is_checking_files || is_verifying_for_expiry()) continue;
       } catch (const SiteError& error) {
         record_failure(error);
         if (!options_.follows && Clock::now() - progress_time_ >= options_.timeout)
@@ -66,6 +77,7 @@ class Archiver {
       } catch (const BackupError& error) {
         record_failure(error);
         wait_for_claims();
+        if (error.get_code() == ErrorCode::kDiskFull) expire_on_full_disk();
         throw;
       }
       state_.record.reset();
@@ -90,12 +102,12 @@ class Archiver {
     is_using_source_ = false;
     if (!state_.record) state_ = cluster_.fetch_state();
     adopt_state();
+    if (source_site_.empty()) inherit_failure();
     choose_source();
     is_using_source_ = true;
     const SiteStatus source = state_.statuses.at(source_site_);
     begin_base_if_due(source.storage);
     const bool was_restorable = get_series().is_restorable(get_base());
-    const bool had_pages_to_copy = get_base().next_page_id < get_base().page_limit;
     const bool has_all_redo =
         redo_copier_.copy_until(source_site_, source.get_tails(), Clock::now() + kCopyDuration);
     const bool has_copied_base = copy_base(source.storage);
@@ -104,15 +116,22 @@ class Archiver {
     const ClusterRecord record = *state_.record;
     state_ = cluster_.fetch_state();
     const SiteStatus& after = get_unchanged_source(state_, source_site_, source, record);
-    if (has_copied_base) record_base_limits(after, had_pages_to_copy);
+    if (has_copied_base) record_base_limits(after);
     const Scn previous_scn = get_series().last_scn;
+    const bool was_copying_full_base = !was_restorable && !get_base().reuses_values;
     advance_last_scn(record, appliers);
     directory_.commit_changes();
+    if (was_copying_full_base && get_series().is_restorable(get_base())) {
+      needs_full_base_ = false;
+      full_base_scn_ = get_base().get_first_scn();
+      base_damage_.clear();
+      inherited_failure_.clear();
+    }
+    if (has_copied_base) corrupt_sites_.erase(source_site_);
     failure_.clear();
     store_claims();
     if (!was_restorable && get_series().is_restorable(get_base()) && options_.follows) {
       spdlog::info("the base backup is complete: first_scn={}", get_base().get_first_scn());
-      expire_old_backups();
     }
     const bool is_busy = has_copied_base || !has_all_redo;
     // Without a target, newer redo does not bring a single run closer to its end.
@@ -137,6 +156,8 @@ class Archiver {
           directory_.get_path().string(), catalog_.database_id, database_id);
     }
     if (adopt_record(catalog_, *state_.record)) {
+      const Series* series = catalog_.find_open_series();
+      if (full_base_scn_ > (series == nullptr ? Scn{} : series->last_scn)) needs_full_base_ = true;
       commit_structure();
       page_checker_.restart_check(catalog_.series.empty() ? Scn{} : get_series().last_scn);
     }
@@ -149,11 +170,43 @@ class Archiver {
     }
   }
 
+  // The catalog does not record damage, but the claims of the previous command do.
+  void inherit_failure() {
+    if (catalog_.find_open_series() == nullptr || !get_series().is_restorable()) return;
+    for (const auto& [site, status] : state_.statuses) {
+      const RetentionHold* hold = status.storage.find_hold(make_backup_hold_owner(catalog_.backup_id));
+      if (hold != nullptr && !hold->backup->is_restorable && !hold->backup->failure.empty())
+        inherited_failure_ = hold->backup->failure;
+    }
+  }
+
   // Later blocks go to new files, because a file holds each position once.
   void commit_structure() {
+    if (expirer_) expirer_->reset_verification();
     base_copier_.reset();
     directory_.commit_changes();
     directory_.delete_unreferenced_data();
+  }
+
+  bool is_copying_pages() {
+    return catalog_.find_open_series() != nullptr && get_base().next_page_id < get_base().page_limit;
+  }
+
+  // Whether the site's checkpoint precedes that of the base backup in progress, and is not advancing.
+  bool is_stopped_before_base(const StorageStatus& storage) {
+    if (!is_copying_pages() || storage.checkpoint.scn >= get_base().checkpoint.scn) return false;
+    const auto min_time = get_newest_redo_time(state_) - kMaxReceivingRedoAge;
+    return storage.view.applier.instance == InstanceId{} ||
+           std::ranges::all_of(storage.streams,
+                               [&](const StreamExtent& stream) { return stream.tail.time < min_time; });
+  }
+
+  // Whether each site that could continue the base backup in progress has failed at corrupt data.
+  bool are_base_sources_corrupt() {
+    return is_copying_pages() && !corrupt_sites_.empty() &&
+           std::ranges::all_of(list_possible_sources(), [&](const std::string& site) {
+             return corrupt_sites_.contains(site) || is_stopped_before_base(state_.statuses.at(site).storage);
+           });
   }
 
   void choose_source() {
@@ -161,12 +214,17 @@ class Archiver {
     for (const auto& [site, time] : failure_times_) {
       if (Clock::now() - time < kFailureMemory) preferences.failed_sites.insert(site);
     }
+    const bool may_restart_base = are_base_sources_corrupt();
+    for (const auto& [site, status] : state_.statuses) {
+      if (!may_restart_base && is_stopped_before_base(status.storage)) preferences.failed_sites.insert(site);
+    }
     std::optional<std::string> site = select_source(state_, preferences);
     if (!site)
       throw SiteError(ErrorCode::kUnavailable, "no reachable site is in epoch {}",
                       state_.record->configuration.epoch);
     if (catalog_.find_open_series() != nullptr) {
-      preferences.claim = make_claim();
+      preferences.hold = make_hold();
+      if (may_restart_base) preferences.hold->scn = {};
       const std::optional<std::string> continuing_site = select_source(state_, preferences);
       if (continuing_site && get_series().decode_record().get_epoch_id() == state_.record->get_epoch_id()) {
         site = continuing_site;
@@ -211,24 +269,48 @@ class Archiver {
     const bool has_redo = std::ranges::equal(
         checkpoint.starts, get_series().streams,
         [](const auto& start, const auto& stream) { return start.offset >= stream.get_start().offset; });
-    if (needs_base_ && options_.is_full) return has_redo && checkpoint.scn >= base.checkpoint.scn;
+    if (needs_full_base_) return has_redo && checkpoint.scn >= base.checkpoint.scn;
     // Without a newer checkpoint, the redo holds everything that a base backup would add.
     if (!has_redo || checkpoint.scn <= base.checkpoint.scn) {
       needs_base_ = false;
       return false;
     }
-    return needs_base_ ||
-           (options_.follows && get_series().last_time - base.end_time >= options_.base_interval);
+    if (needs_base_) return true;
+    // Otherwise a check that takes longer than `base_interval` would prevent every expiry.
+    if (is_verifying_for_expiry() || (expirer_ && has_unchecked_files())) return false;
+    return options_.follows && get_base_age() >= options_.base_interval;
+  }
+
+  // Only the age of an earlier command's base backup comes from wall times. It is due if that age is unknown.
+  Duration get_base_age() {
+    if (!base_end_time_) {
+      base_end_time_ =
+          Clock::now() -
+          get_age(get_base().end_time, get_newest_redo_time(state_)).value_or(options_.base_interval);
+    }
+    return Clock::now() - *base_end_time_;
   }
 
   void begin_base_if_due(const StorageStatus& source) {
-    if (catalog_.find_open_series() != nullptr && get_base().next_page_id < get_base().page_limit &&
-        source.page_deletion_scn > get_base().checkpoint.scn) {
+    if (is_copying_pages() && source.page_deletion_scn > get_base().checkpoint.scn) {
       spdlog::warn("site {} has deleted pages that the base backup needs, so it starts again", source_site_);
       remove_newest_base();
       needs_base_ = true;
     }
+    if (is_stopped_before_base(source) && are_base_sources_corrupt()) {
+      spdlog::warn(
+          "the other sites are damaged, so the base backup starts again at the checkpoint of site {}",
+          source_site_);
+      corrupt_sites_.clear();
+      remove_newest_base();
+      needs_base_ = true;
+    }
     catalog_.is_followed = catalog_.is_followed || options_.follows;
+    // The interval keeps a failing disk from being filled with copies.
+    if (!base_damage_.empty() && Clock::now() >= next_replacement_time_) {
+      needs_full_base_ = true;
+      next_replacement_time_ = Clock::now() + options_.base_interval;
+    }
     if (!decide_on_new_base(source.checkpoint)) return;
     if (!options_.follows && ++base_attempt_count_ > kMaxBaseAttemptCount) {
       if (!unrepaired_mismatch_.empty())
@@ -237,11 +319,14 @@ class Archiver {
                         "the sites keep deleting what the backup needs; free disk space on them, raise "
                         "redo_retention or repeat the command under less load");
     }
-    if (needs_base_ && options_.is_full) close_damaged_series(source.checkpoint);
-    begin_base(catalog_, *state_.record, source,
-               (needs_base_ && options_.is_full) || !unrepaired_mismatch_.empty());
+    if (needs_full_base_) {
+      spdlog::info("starting a full base backup, which copies all pages and values from the cluster");
+      close_damaged_series(source.checkpoint);
+    }
+    begin_base(catalog_, *state_.record, source, needs_full_base_ || !unrepaired_mismatch_.empty());
     unrepaired_mismatch_.clear();
     commit_structure();
+    file_checker_.restart_check(list_referenced_files(catalog_));
     needs_base_ = false;
     store_claims();
   }
@@ -251,20 +336,47 @@ class Archiver {
     if (get_series().bases.empty()) close_series(catalog_);
   }
 
-  void remove_damaged_unfinished_base() {
-    if (catalog_.find_open_series() == nullptr || get_series().is_restorable(get_base())) return;
-    const auto is_damaged = [this](const auto& entry) {
-      return find_file_damage(directory_, entry.file).has_value();
-    };
-    const BaseBackup& base = get_base();
-    if (std::ranges::none_of(base.page_layers.back(), is_damaged) &&
-        std::ranges::none_of(base.value_files, is_damaged) &&
-        std::ranges::none_of(get_series().list_redo_files(base.checkpoint), is_damaged)) {
-      return;
+  // The files of the newest base backup, and of the newest restorable one if an earlier command may have
+  // found damage in it.
+  FileSizes list_files_to_check() {
+    const Series& series = get_series();
+    FileSizes files = list_required_files(series, get_base());
+    const BaseBackup* restorable_base = series.find_base(series.last_scn);
+    const bool may_be_damaged = !get_base().reuses_values || !inherited_failure_.empty();
+    if (restorable_base != nullptr && may_be_damaged && base_damage_.empty())
+      files.merge(list_required_files(series, *restorable_base));
+    return files;
+  }
+
+  bool has_unchecked_files() { return file_checker_.has_unchecked_files(list_files_to_check()); }
+
+  // Continues to verify the older files of list_files_to_check(). Returns false if one is damaged.
+  bool check_required_files() {
+    if (!has_unchecked_files()) return true;
+    const Series& series = get_series();
+    const std::optional<FileDamage> damage =
+        file_checker_.find_damage(list_files_to_check(), Clock::now() + kFileCheckDuration);
+    progress_time_ = Clock::now();
+    if (!damage) return true;
+    const std::string description = log_file_damage(damage->description);
+    const BaseBackup* restorable_base = series.find_base(series.last_scn);
+    if (restorable_base != nullptr &&
+        list_required_files(series, *restorable_base).contains(damage->file_number))
+      base_damage_ = description;
+    if (!series.is_restorable(get_base()) &&
+        list_required_files(series, get_base()).contains(damage->file_number)) {
+      remove_newest_base();
+      commit_structure();
+      needs_full_base_ = true;
     }
-    spdlog::warn("the unfinished base backup is damaged, so it starts again");
-    remove_newest_base();
-    commit_structure();
+    return false;
+  }
+
+  // Returns the logged text.
+  static std::string log_file_damage(std::string_view damage) {
+    std::string description = fmt::format("a base backup cannot be checked: {}", damage);
+    spdlog::error("{}", description);
+    return description;
   }
 
   // A base backup shares the archived redo after its checkpoint. A new series copies that redo again.
@@ -283,24 +395,26 @@ class Archiver {
     // have.
     if (get_base().is_copied || source.checkpoint.scn < get_base().checkpoint.scn) return false;
     if (!base_copier_) {
+      // An earlier source may have lost the end of its data files together with its page SCNs.
+      if (BaseBackup& base = get_base(); base.next_page_id < base.page_limit)
+        base.page_limit = std::max(base.page_limit, source.page_limit);
       std::vector<std::string> other_sites = list_possible_sources();
       std::erase(other_sites, source_site_);
       base_copier_.emplace(cluster_, directory_, throttle_, source_site_, std::move(other_sites));
     }
-    return base_copier_->copy_until(Clock::now() + kCopyDuration);
+    const bool has_advanced = base_copier_->copy_until(source, Clock::now() + kCopyDuration);
+    // The catalog must not list it as restorable before the files that it shares are verified.
+    if (file_checker_.has_unchecked_files(list_required_files(get_series(), get_base())))
+      get_base().is_copied = false;
+    return has_advanced;
   }
 
-  void record_base_limits(const SiteStatus& source, bool has_copied_pages) {
+  void record_base_limits(const SiteStatus& source) {
     BaseBackup& base = get_base();
-    if (has_copied_pages && source.storage.page_deletion_scn > base.checkpoint.scn)
-      throw SiteError(ErrorCode::kUnavailable, "site {} deleted pages during the copy", source_site_);
-    // A restore from those pages would stop at the same record.
-    if (const std::string& damage = source.storage.damage;
-        has_copied_pages && damage.starts_with(kPageMismatchDamage))
-      throw SiteError(ErrorCode::kCorruption, "site {} is damaged: {}", source_site_, damage);
     base.checkpoint.page_scn_limit = std::max(base.get_first_scn(), source.storage.checkpoint.page_scn_limit);
     base.deletion_scn = std::max(base.deletion_scn, source.storage.deletion_scn);
     base.end_time = get_newest_time(source.get_tails());
+    base_end_time_ = Clock::now();
   }
 
   // Returns false if the check must be repeated. A site's applier may meet an outdated page only after it has
@@ -310,9 +424,13 @@ class Archiver {
     try {
       mismatch = page_checker_.find_mismatch(get_series(), deadline);
     } catch (const BackupError& error) {
-      if (!options_.follows && page_checker_.is_current_base(get_base()))
-        throw BackupError(error.get_code(), "{}; repeat the command with --full", error.what());
-      spdlog::error("a base backup cannot be checked: {}", error.what());
+      const std::string description = log_file_damage(error.what());
+      progress_time_ = Clock::now();
+      // Unless it is a full one, the newest base backup can share any file of an earlier one.
+      const BaseBackup* newest_base = get_series().find_base(get_series().last_scn);
+      if (newest_base != nullptr &&
+          (newest_base->reuses_values || page_checker_.is_current_base(*newest_base)))
+        base_damage_ = description;
       return false;
     }
     if (mismatch) replace_base(*mismatch);
@@ -378,7 +496,11 @@ class Archiver {
   void advance_last_scn(const ClusterRecord& record, const ApplierStatuses& appliers) {
     Series& series = get_series();
     const std::vector<StreamPosition> tails = series.get_tails();
+    series.last_time = series.get_last_time();
     const auto add_protected_point = [&](Scn scn, WallTime time) {
+      // A point with a lower SCN can have a later time only after a clock step.
+      if (scn < series.last_scn) return;
+      if (time == WallTime{} && scn >= get_lowest_scn(tails)) time = get_oldest_time(tails);
       series.last_scn = std::max(series.last_scn, std::min(scn, get_lowest_scn(tails)));
       series.last_time = std::max(series.last_time, std::min(time, get_oldest_time(tails)));
     };
@@ -395,33 +517,55 @@ class Archiver {
     }
   }
 
-  void expire_old_backups() {
-    if (options_.expiry_age) spdlog::info("{}", expire_directory(directory_, *options_.expiry_age));
+  [[nodiscard]] bool is_verifying_for_expiry() const { return expirer_ && expirer_->is_verifying(); }
+
+  void continue_expiry() {
+    if (!expirer_ || !base_damage_.empty() || !get_series().is_restorable(get_base())) return;
+    const auto [summary, defect] = expirer_->continue_expiry(get_last_frame_time(catalog_), get_wall_time(),
+                                                             Clock::now() + kFileCheckDuration);
+    if (!summary.empty()) spdlog::info("{}", summary);
+    if (!defect) return;
+    if (defect->is_page_mismatch) {
+      // check_pages then finds the mismatch too, and replaces the base backup.
+      page_checker_.restart_check(get_base().get_first_scn());
+    } else {
+      base_damage_ = log_file_damage(defect->description);
+    }
   }
 
-  BackupClaim make_claim() {
+  // Otherwise the next start would fail again before its first expiry. The time of the archive stands still
+  // while the disk is full, so the primary's time comes from the sites.
+  void expire_on_full_disk() {
+    if (!options_.expiry_age || catalog_.sequence == 0) return;
+    const WallTime primary_time =
+        state_.record ? get_newest_redo_time(state_) : get_last_frame_time(catalog_);
+    spdlog::info("{}", expire_directory(directory_, *options_.expiry_age, primary_time));
+  }
+
+  RetentionHold make_hold() {
     const Series& series = get_series();
-    BackupClaim claim{.backup_id = catalog_.backup_id,
-                      .directory = directory_.get_path(),
-                      .is_followed = catalog_.is_followed,
-                      .epoch = series.decode_record().configuration.epoch,
-                      .checkpoint_scn = get_base().next_page_id < get_base().page_limit
-                                            ? get_base().checkpoint.scn
-                                            : kMaxScn,
-                      .archived_scn = series.last_scn,
-                      .archived_time = series.last_time,
-                      .is_restorable = series.is_restorable(),
-                      .last_gap = catalog_.last_gap,
-                      .source_site = source_site_,
-                      .failure = failure_.substr(0, kMaxFailureSize)};
-    for (const ArchivedStream& stream : series.streams) claim.offsets.push_back(stream.tail.offset);
-    return claim;
+    const std::string& damage = base_damage_.empty() ? inherited_failure_ : base_damage_;
+    const BackupProgress progress{
+        .backup_id = catalog_.backup_id,
+        .directory = directory_.get_path(),
+        .is_followed = catalog_.is_followed,
+        .archived_scn = series.last_scn,
+        .archived_time = series.last_time,
+        .is_restorable = series.is_restorable() && damage.empty(),
+        .last_gap = catalog_.last_gap,
+        .source_site = source_site_,
+        .failure = (failure_.empty() ? damage : failure_).substr(0, kMaxFailureSize)};
+    std::vector<RedoOffset> offsets;
+    offsets.reserve(series.streams.size());
+    for (const ArchivedStream& stream : series.streams) offsets.push_back(stream.tail.offset);
+    return make_backup_hold(progress, series.decode_record().configuration.epoch, std::move(offsets),
+                            is_copying_pages() ? get_base().checkpoint.scn : kMaxScn);
   }
 
   // Every site retains the redo, so that any of them can replace the source. No step waits for a response.
   void store_claims() {
     if (catalog_.find_open_series() == nullptr || source_site_.empty()) return;
-    const StoreBackupClaim request{catalog_.database_id, make_claim()};
+    const StoreHold request{make_hold(), HoldScope::kExplicit, catalog_.database_id};
     for (const SiteConfig& site : config_.sites) {
       auto previous = std::exchange(claim_responses_[site.name],
                                     cluster_.start_request({site.name}, request, kClaimTimeout));
@@ -440,19 +584,23 @@ class Archiver {
     const bool is_retried = dynamic_cast<const SiteError*>(&error) != nullptr;
     if (std::exchange(failure_, error.what()) != error.what() && is_retried) spdlog::warn("{}", failure_);
     if (is_using_source_) failure_times_[source_site_] = Clock::now();
+    if (is_using_source_ && is_retried && error.get_code() == ErrorCode::kCorruption)
+      corrupt_sites_.insert(source_site_);
     base_copier_.reset();
     directory_.discard_changes();
     store_claims();
   }
 
   bool has_reached_target() {
+    const WallTime time = std::max(target_time_, get_base().end_time);
+    const bool has_clock_stepped_back = time > get_newest_redo_time(state_) + kMaxClockSkew;
     return target_epoch_id_ != 0 && get_series().last_scn >= target_scn_ &&
-           get_series().last_time > std::max(target_time_, get_base().end_time);
+           (get_series().last_time > time || has_clock_stepped_back);
   }
 
   bool is_finished() {
     const Duration idle_time = Clock::now() - progress_time_;
-    if (get_series().is_restorable(get_base()) && !needs_base_)
+    if (get_series().is_restorable(get_base()) && !needs_base_ && !needs_full_base_)
       return has_reached_target() || idle_time >= std::min(kProtectionTimeout, options_.timeout);
     if (idle_time < options_.timeout) return false;
     throw SiteError(ErrorCode::kTimeout, "site {} has not applied the redo up to SCN {}", source_site_,
@@ -461,10 +609,15 @@ class Archiver {
 
   std::string finish_run() {
     if (!catalog_.is_followed) {
-      for (auto& [site, response] : claim_responses_)
-        response = cluster_.start_request({site}, RemoveBackupClaim{catalog_.backup_id}, kClaimTimeout);
+      const ReleaseHold request{make_backup_hold_owner(catalog_.backup_id)};
+      std::map<std::string, std::future<Result<EmptyResponse>>> releases;
+      for (const auto& [site, response] : claim_responses_)
+        releases[site] = cluster_.start_request({site}, request, kClaimTimeout);
+      for (const auto& [site, release] : releases) release.wait();
     }
     wait_for_claims();
+    if (!base_damage_.empty())
+      throw BackupError(ErrorCode::kCorruption, "{}; repeat the command with --full", base_damage_);
     if (target_epoch_id_ == 0 || get_series().last_scn < target_scn_) {
       throw BackupError(ErrorCode::kUnavailable,
                         "acknowledged commits may be missing, because no reachable site {}; {}",
@@ -483,13 +636,23 @@ class Archiver {
   BackupDirectory directory_;
   Catalog& catalog_;
   RedoCopier redo_copier_;
+  FileChecker file_checker_;  // Of the files that existed when the command or its last base backup began.
   PageScnChecker page_checker_;
+  std::optional<Expirer> expirer_;
   std::string unrepaired_mismatch_;  // Unless it is empty, the next base backup shares nothing.
   std::optional<BaseCopier> base_copier_;
   ClusterState state_;  // Without a record, the next step fetches it.
   std::string source_site_;
   bool is_using_source_ = false;
   bool needs_base_ = false;
+  // Stays set until such a base backup is restorable, because a gap or a cut removes an unfinished one.
+  bool needs_full_base_ = false;
+  Scn full_base_scn_;        // The first SCN of the last finished one, which a cut below it removes too.
+  std::string base_damage_;  // Of the newest restorable base backup, until a full one replaces it.
+  // What an earlier command reported about that base backup, until it is verified or replaced.
+  std::string inherited_failure_;
+  TimePoint next_replacement_time_;
+  std::optional<TimePoint> base_end_time_;  // Of the newest base backup.
   int base_attempt_count_ = 0;
   // A single run covers every commit that was acknowledged before it began.
   uint64_t target_epoch_id_ = 0;
@@ -499,7 +662,8 @@ class Archiver {
   std::optional<TimePoint> gap_time_;  // Since when no site has had the next redo.
   std::string failure_;
   std::map<std::string, TimePoint> failure_times_;
-  std::map<std::string, std::future<Result<EmptyResponse>>> claim_responses_;
+  std::set<std::string> corrupt_sites_;  // Each has failed at corrupt data, and has copied nothing since.
+  std::map<std::string, std::future<Result<StorageStatus>>> claim_responses_;
 };
 
 }  // namespace

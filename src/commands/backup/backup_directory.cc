@@ -1,120 +1,90 @@
 #include "commands/backup/backup_directory.h"
 
-#include <absl/strings/numbers.h>
-#include <fcntl.h>
-#include <sys/stat.h>
-
 #include "common/base/checksum.h"
-#include "platform/config/files.h"
+#include "platform/config/command.h"
+#include "platform/object_store/s3_settings.h"
 
 namespace redoguard::backup {
 namespace {
 
-namespace filesystem = std::filesystem;
-
 constexpr uint32_t kBackupFormatVersion = 1;
-constexpr std::array<std::string_view, 2> kCatalogNames = {"catalog-0", "catalog-1"};
-constexpr std::string_view kLockName = "lock";
-constexpr std::string_view kDataPrefix = "blocks-";
-constexpr int kWriterLockOffset = 0;
-constexpr int kReaderLockOffset = 1;
-// Data leaves this much free, so that the catalog can still be replaced.
-constexpr uint64_t kReservedSize = 32 * kMebibyte;
+constexpr uint32_t kEncryptedBackupFormatVersion = 2;
+constexpr ByteSpan kCatalogContext = "catalog";
+// More files than a writer creates between two commits.
+constexpr uint64_t kWriterFileNumberGap = 1'000'000;
 
 struct CatalogPrefix {
   uint32_t checksum;  // Of the rest of the file.
   uint32_t format_version;
 };
 
-std::string format_file_name(uint64_t number) { return fmt::format("{}{:010}", kDataPrefix, number); }
-
-std::optional<uint64_t> parse_file_name(const std::string& name) {
-  uint64_t number = 0;
-  if (!name.starts_with(kDataPrefix) || !absl::SimpleAtoi(name.substr(kDataPrefix.size()), &number) ||
-      name != format_file_name(number)) {
-    return std::nullopt;
-  }
-  return number;
-}
-
-bool is_temporary_file(const std::string& name) {
-  return name.starts_with("catalog-") && name.ends_with(".tmp");
-}
-
-Catalog read_catalog(const filesystem::path& path) {
-  const PosixFile file(path, O_RDONLY);
-  const SharedBytes bytes = file.read_range(0, std::max(file.get_size(), sizeof(CatalogPrefix)));
-  const auto prefix = load_unaligned<CatalogPrefix>(bytes.data());
-  if (prefix.checksum != compute_crc32c(bytes.get_span().substr(sizeof(prefix.checksum))))
-    throw BackupError(ErrorCode::kCorruption, "file={} is damaged: checksum mismatch", path.string());
-  if (prefix.format_version != kBackupFormatVersion) {
-    throw BackupError(ErrorCode::kInvalidArgument, "file={} has format_version={}; expected {}",
-                      path.string(), prefix.format_version, kBackupFormatVersion);
-  }
-  return get_value(decode_value<Catalog>(bytes.get_span().substr(sizeof(prefix))));
+std::shared_ptr<const Cipher> load_configured_cipher() {
+  const std::string file = read_environment_variable(kKeyFileVariable);
+  return file.empty() ? nullptr : std::make_shared<Cipher>(get_value(Cipher::load_key(file)));
 }
 
 }  // namespace
 
-BackupDirectory::BackupDirectory(const filesystem::path& path, Access access) : path_(normalize_path(path)) {
-  if (access == Access::kCreate) {
-    get_value(create_private_directory(path_));
-  } else if (!has_catalog(path_)) {
+BackupDirectory::BackupDirectory(const std::filesystem::path& path, Access access)
+    : BackupDirectory(normalize_location(path), make_file_store(path), access, load_configured_cipher()) {}
+
+BackupDirectory::BackupDirectory(std::filesystem::path path, std::unique_ptr<FileStore> store, Access access,
+                                 std::shared_ptr<const Cipher> cipher)
+    : path_(std::move(path)), store_(std::move(store)), cipher_(std::move(cipher)) {
+  if (access != Access::kCreate && !store_->has_catalog()) {
     throw BackupError(ErrorCode::kNotFound, "directory={} holds no backup: {} and {} are missing",
                       path_.string(), kCatalogNames[0], kCatalogNames[1]);
   }
-  if (access == Access::kRead) {
-    std::ignore =
-        lock_.emplace(path_ / kLockName, O_RDONLY | O_CREAT).lock_byte(kReaderLockOffset, F_RDLCK, true);
-    load_catalog();
-    return;
+  const bool is_only_writer = store_->acquire_access(access);
+  load_catalog();
+  if (access == Access::kRead) return;
+  if (!is_only_writer && catalog_.sequence != 0) {
+    catalog_.last_file_number += kWriterFileNumberGap;
+    commit_changes();
   }
-  check_file_names();
-  if (!lock_.emplace(path_ / kLockName, O_RDWR | O_CREAT).lock_byte(kWriterLockOffset, F_WRLCK, false))
-    throw BackupError(ErrorCode::kConflict, "another command is writing to directory={}", path_.string());
-  // This fails for a directory of another owner, in which the mode of the files protects them.
-  if (!has_catalog(path_)) chmod(path_.c_str(), S_IRWXU);
-  discard_changes();
+  delete_unreferenced_data();
 }
 
-filesystem::path BackupDirectory::normalize_path(const filesystem::path& path) {
-  return filesystem::weakly_canonical(filesystem::absolute(path) / "-").parent_path();
+bool BackupDirectory::has_catalog(const std::filesystem::path& path) {
+  return make_file_store(path)->has_catalog();
 }
 
-bool BackupDirectory::has_catalog(const filesystem::path& path) {
-  return std::ranges::any_of(kCatalogNames,
-                             [&](std::string_view name) { return filesystem::exists(path / name); });
-}
-
-filesystem::path BackupDirectory::get_file_path(uint64_t number) const {
-  return path_ / format_file_name(number);
-}
-
-void BackupDirectory::check_file_names() const {
-  for (const filesystem::directory_entry& entry : filesystem::directory_iterator(path_)) {
-    const std::string name = entry.path().filename();
-    if (parse_file_name(name)) {
-      if (has_catalog(path_)) continue;
-      throw BackupError(ErrorCode::kCorruption,
-                        "directory={} has lost both copies of its catalog; use an empty directory",
-                        path_.string());
-    }
-    if (name != kLockName && name != "lost+found" && !is_temporary_file(name) &&
-        std::ranges::count(kCatalogNames, name) == 0) {
-      throw BackupError(ErrorCode::kConflict,
-                        "file={} is not part of a backup; move it, or use an empty directory",
-                        entry.path().string());
-    }
+Catalog BackupDirectory::read_catalog(size_t copy) const {
+  const std::string name = path_ / kCatalogNames[copy];
+  const SharedBytes bytes = store_->read_catalog(copy);
+  if (bytes.size() < sizeof(CatalogPrefix))
+    throw BackupError(ErrorCode::kCorruption, "file={} is truncated", name);
+  const auto prefix = load_unaligned<CatalogPrefix>(bytes.data());
+  if (prefix.checksum != compute_crc32c(bytes.get_span().substr(sizeof(prefix.checksum))))
+    throw BackupError(ErrorCode::kCorruption, "file={} is damaged: checksum mismatch", name);
+  const bool is_encrypted = prefix.format_version == kEncryptedBackupFormatVersion;
+  if (prefix.format_version != kBackupFormatVersion && !is_encrypted) {
+    throw BackupError(ErrorCode::kInvalidArgument, "file={} has format_version={}; expected {} or {}", name,
+                      prefix.format_version, kBackupFormatVersion, kEncryptedBackupFormatVersion);
   }
+  // Anybody could have written an unencrypted catalog in place of an encrypted one.
+  if (is_encrypted != (cipher_ != nullptr)) {
+    throw BackupError(
+        ErrorCode::kInvalidArgument, "directory={} is {} --key-file or {}", path_.string(),
+        is_encrypted ? "encrypted; give its key with" : "not encrypted; use another directory, or omit",
+        kKeyFileVariable);
+  }
+  const ByteSpan body = bytes.get_span().substr(sizeof(prefix));
+  if (!cipher_) return get_value(decode_value<Catalog>(body));
+  const std::optional<Bytes> plaintext = cipher_->decrypt_message(body, kCatalogContext);
+  if (!plaintext)
+    throw BackupError(ErrorCode::kInvalidArgument,
+                      "cannot decrypt file={}: the key is wrong, or the file was modified", name);
+  return get_value(decode_value<Catalog>(*plaintext));
 }
 
 void BackupDirectory::load_catalog() {
   catalog_ = {};
   catalog_damage_.clear();
-  if (!has_catalog(path_)) return;
+  if (!store_->has_catalog()) return;
   for (size_t copy = 0; copy < kCatalogNames.size(); ++copy) {
     try {
-      Catalog catalog = read_catalog(path_ / kCatalogNames[copy]);
+      Catalog catalog = read_catalog(copy);
       if (catalog.sequence <= catalog_.sequence) continue;
       catalog_ = std::move(catalog);
       newest_copy_ = copy;
@@ -128,20 +98,22 @@ void BackupDirectory::load_catalog() {
 }
 
 BlockReader BackupDirectory::open_file(const FileReference& reference) const {
-  return {get_file_path(reference.number), catalog_.backup_id, reference};
+  return {*store_, catalog_.backup_id, reference, cipher_};
+}
+
+void BackupDirectory::check_file_size(const FileReference& reference) const {
+  backup::check_file_size(*store_->open_file(reference), reference);
+}
+
+WallTime BackupDirectory::get_modification_time(uint64_t file_number) const {
+  return store_->get_modification_time(file_number);
 }
 
 FileReference BackupDirectory::write_block(uint64_t number, const BlockHeader& header, ByteSpan payload) {
-  if (const uint64_t free_size = filesystem::space(path_).available;
-      free_size < kReservedSize + payload.size()) {
-    throw BackupError(ErrorCode::kDiskFull,
-                      "the disk of directory={} is full: free_size={}; free space or use --expire, and run "
-                      "the command again",
-                      path_.string(), free_size);
-  }
+  store_->check_free_space(payload.size());
   if (!writers_.contains(number) || writers_.at(number).is_full()) {
     number = ++catalog_.last_file_number;
-    writers_.try_emplace(number, get_file_path(number), catalog_.backup_id, number);
+    writers_.try_emplace(number, store_->create_file(number), catalog_.backup_id, number, cipher_);
   }
   return writers_.at(number).append_block(header, payload);
 }
@@ -149,46 +121,29 @@ FileReference BackupDirectory::write_block(uint64_t number, const BlockHeader& h
 void BackupDirectory::commit_changes() {
   for (auto& [number, writer] : writers_) writer.sync_blocks();
   std::erase_if(writers_, [](const auto& entry) { return entry.second.is_full(); });
-  PosixFile(catalog_.sequence == 0 ? path_.parent_path() : path_, O_RDONLY).sync_file();
   ++catalog_.sequence;
-  Bytes bytes = Bytes(get_object_bytes(CatalogPrefix{0, kBackupFormatVersion})) + encode_value(catalog_);
+  const Bytes body = encode_value(catalog_);
+  const CatalogPrefix prefix{0, cipher_ ? kEncryptedBackupFormatVersion : kBackupFormatVersion};
+  Bytes bytes =
+      Bytes(get_object_bytes(prefix)) + (cipher_ ? cipher_->encrypt_message(body, kCatalogContext) : body);
   store_unaligned(bytes.data(), compute_crc32c(ByteSpan(bytes).substr(sizeof(uint32_t))));
-  for (const size_t copy : {1 - newest_copy_, newest_copy_}) {
-    const filesystem::path file = path_ / kCatalogNames[copy];
-    // An expiry must succeed on a disk that another program has filled. The other copy is valid meanwhile.
-    if (filesystem::space(path_).available < bytes.size() && filesystem::exists(file) &&
-        filesystem::file_size(file) >= bytes.size()) {
-      filesystem::remove(file);
-    }
-    get_value(write_private_file(file, bytes));
-  }
+  store_->write_catalogs(bytes, newest_copy_);
 }
 
 void BackupDirectory::discard_changes() {
   const bool had_catalog = catalog_.sequence != 0;
+  const uint64_t last_file_number = catalog_.last_file_number;
   load_catalog();
   if (had_catalog && catalog_.sequence == 0)
     throw BackupError(ErrorCode::kCorruption, "the catalog of directory={} has disappeared", path_.string());
+  // An upload of a discarded file may still take effect, so its number is not used again.
+  catalog_.last_file_number = std::max(catalog_.last_file_number, last_file_number);
   delete_unreferenced_data();
 }
 
 bool BackupDirectory::delete_unreferenced_data() {
   writers_.clear();
-  const PosixFile lock(path_ / kLockName, O_RDWR);
-  if (!lock.lock_byte(kReaderLockOffset, F_WRLCK, false)) return false;
-  // A killed command may have left a catalog that is readable but not durable.
-  PosixFile(path_, O_RDONLY).sync_file();
-  const std::map<uint64_t, uint64_t> sizes = list_referenced_files(catalog_);
-  for (const filesystem::directory_entry& entry : filesystem::directory_iterator(path_)) {
-    const std::string name = entry.path().filename();
-    const std::optional<uint64_t> number = parse_file_name(name);
-    if (number ? !sizes.contains(*number) : is_temporary_file(name)) {
-      filesystem::remove(entry);
-    } else if (number && entry.file_size() > sizes.at(*number)) {
-      filesystem::resize_file(entry, sizes.at(*number));
-    }
-  }
-  return true;
+  return store_->delete_other_data(list_referenced_files(catalog_), catalog_.last_file_number);
 }
 
 }  // namespace redoguard::backup

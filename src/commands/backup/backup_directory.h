@@ -4,18 +4,15 @@
 
 namespace redoguard::backup {
 
-enum class Access : uint8_t {
-  kRead,    // Shared with all others. No file is deleted meanwhile.
-  kWrite,   // Excludes other writers.
-  kCreate,  // Like kWrite, but the directory may be absent or empty.
-};
-
 // The catalog and the data files. Changes take effect together, in commit_changes.
 class BackupDirectory {
  public:
+  // `path` may be an s3:// URL. The backup is encrypted if kKeyFileVariable names a file.
   BackupDirectory(const std::filesystem::path& path, Access access);
+  // `cipher` may be null.
+  BackupDirectory(std::filesystem::path path, std::unique_ptr<FileStore> store, Access access,
+                  std::shared_ptr<const Cipher> cipher);
 
-  [[nodiscard]] static std::filesystem::path normalize_path(const std::filesystem::path& path);
   [[nodiscard]] static bool has_catalog(const std::filesystem::path& path);
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
@@ -24,6 +21,10 @@ class BackupDirectory {
   // Describes a copy of the catalog that could not be read; empty if there is none.
   [[nodiscard]] const std::string& get_catalog_damage() const { return catalog_damage_; }
   [[nodiscard]] BlockReader open_file(const FileReference& reference) const;
+  // Throws BackupError if the file is missing or too short.
+  void check_file_size(const FileReference& reference) const;
+  // WallTime::max() if the file is missing.
+  [[nodiscard]] WallTime get_modification_time(uint64_t file_number) const;
 
   // Appends to the last file of `entries` if that is still open, and otherwise adds an entry with a new file.
   template <typename Entry>
@@ -42,13 +43,13 @@ class BackupDirectory {
   bool delete_unreferenced_data();
 
  private:
-  [[nodiscard]] std::filesystem::path get_file_path(uint64_t number) const;
-  void check_file_names() const;
+  [[nodiscard]] Catalog read_catalog(size_t copy) const;
   void load_catalog();
   FileReference write_block(uint64_t number, const BlockHeader& header, ByteSpan payload);
 
   std::filesystem::path path_;
-  std::optional<PosixFile> lock_;
+  std::unique_ptr<FileStore> store_;
+  std::shared_ptr<const Cipher> cipher_;
   Catalog catalog_;
   std::string catalog_damage_;
   size_t newest_copy_ = 0;                   // The copy of the catalog that was loaded.

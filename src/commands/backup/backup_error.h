@@ -26,6 +26,18 @@ class SiteError : public BackupError {
   using BackupError::BackupError;
 };
 
+// A data file is missing, or lacks an intact block that the caller needs.
+class FileDamageError : public BackupError {
+ public:
+  FileDamageError(const BackupError& cause, uint64_t file_number)
+      : BackupError(cause), file_number_(file_number) {}
+
+  [[nodiscard]] uint64_t get_file_number() const { return file_number_; }
+
+ private:
+  uint64_t file_number_;
+};
+
 template <typename Exception = BackupError, typename T>
 T get_value(Result<T> result) {
   if (!result) throw Exception(result.error());

@@ -42,6 +42,7 @@ SharedBytes RangeReader::read_bytes(const ValuePosition& position) {
     return get_end_position(other.header.range);
   });
   if (block == file.get_blocks().end() || !contains_position(block->header.range, position)) {
+    file.check_completeness();
     throw BackupError(ErrorCode::kCorruption,
                       "a file lacks bytes that the catalog lists: file_number={} thread={} offset={}",
                       extent->file.number, position.stream + 1, position.offset);
@@ -58,19 +59,35 @@ SharedBytes RangeReader::read_frames(const ValuePosition& position) {
 }
 
 ByteSpan PageReader::read_page(PageId page_id) {
+  const std::optional<PageLocation> location = find_page(page_id);
+  if (!location) return {};
+  return location->file.read_payload(location->block)
+      .get_span()
+      .substr(location->index * kPageSize, kPageSize);
+}
+
+Scn PageReader::read_page_scn(PageId page_id) {
+  const std::optional<PageLocation> location = find_page(page_id);
+  if (!location) return {};
+  const std::vector<Scn>& scns = location->block.header.page_scns;
+  return scns.empty() ? load_unaligned<PageHeader>(read_page(page_id).data()).scn : scns.at(location->index);
+}
+
+std::optional<PageReader::PageLocation> PageReader::find_page(PageId page_id) {
   for (size_t layer = layers_.size(); layer-- > 0;) {
     const auto entry = std::ranges::upper_bound(layers_[layer], page_id, {}, &PageFile::end);
     if (entry == layers_[layer].end()) break;
     BlockReader& file = open_cached_file(directory_, entry->file, open_files_[layer]);
-    const Block& block = *std::ranges::upper_bound(
+    const auto block = std::ranges::upper_bound(
         file.get_blocks(), page_id, {}, [](const Block& other) { return other.header.get_page_end(); });
-    const std::vector<PageId>& page_ids = block.header.page_ids;
+    if (block == file.get_blocks().end()) file.check_completeness();
+    const std::vector<PageId>& page_ids = block->header.page_ids;
     if (const auto found = std::ranges::lower_bound(page_ids, page_id);
         found != page_ids.end() && *found == page_id)
-      return file.read_payload(block).get_span().substr((found - page_ids.begin()) * kPageSize, kPageSize);
-    if (!contains_page(block.header.unchanged_pages, page_id)) break;
+      return PageLocation{file, *block, static_cast<size_t>(found - page_ids.begin())};
+    if (!contains_page(block->header.unchanged_pages, page_id)) break;
   }
-  return {};
+  return std::nullopt;
 }
 
 }  // namespace redoguard::backup

@@ -38,8 +38,18 @@ class PageReader {
 
   // Empty for a page that is all zero. Valid until the next call.
   [[nodiscard]] ByteSpan read_page(PageId page_id);
+  // 0 for a page that is all zero. Reads only block headers, unless a release up to 0.6.0 wrote the page.
+  [[nodiscard]] Scn read_page_scn(PageId page_id);
 
  private:
+  struct PageLocation {
+    BlockReader& file;
+    const BlockReader::Block& block;
+    size_t index;
+  };
+
+  [[nodiscard]] std::optional<PageLocation> find_page(PageId page_id);
+
   const BackupDirectory& directory_;
   const std::vector<PageLayer>& layers_;
   std::vector<std::optional<BlockReader>> open_files_;  // Per layer.

@@ -3,13 +3,15 @@
 #include <fstream>
 
 #include "cluster/apply/test_redo.h"
-#include "cluster/operator/segment_checker.h"
 #include "commands/backup/backup_readers.h"
 #include "commands/backup/base_plan.h"
+#include "commands/backup/file_checker.h"
 #include "commands/backup/maintenance.h"
 #include "commands/backup/page_scn_checker.h"
 #include "commands/backup/restore_plan.h"
+#include "commands/backup/test_backup.h"
 #include "common/base/checksum.h"
+#include "common/redo/segment_checker.h"
 #include "platform/config/files.h"
 
 namespace redoguard::backup {
@@ -19,89 +21,13 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-constexpr uint64_t kBlockSize = kFrameAlignment;
-
-// Frame n of the only stream has one block, SCN 10 × n and the time n seconds.
-StreamPosition make_position(uint64_t frame_count) {
-  return {{frame_count * kBlockSize}, {10 * frame_count}, 0, WallTime(std::chrono::seconds(frame_count))};
-}
-
-StreamRange make_range(uint64_t start, uint64_t end) { return {0, {start * kBlockSize}, {end * kBlockSize}}; }
-
-std::filesystem::path create_test_directory() {
-  std::string name = std::filesystem::temp_directory_path() / "redoguard-backup-XXXXXX";
-  return mkdtemp(name.data());
-}
-
-class BackupTest : public testing::Test {
- protected:
-  BackupTest() {
-    record.configuration = {.version = 1, .database_id = {5}, .stream_count = 1, .epoch = {1}};
-    record.history.push_back({{.id = 1}});
-    directory.commit_changes();
-  }
-  ~BackupTest() override { std::filesystem::remove_all(path); }
-
-  Series& get_series() { return catalog.series.back(); }
-  BaseBackup& get_base() { return get_series().bases.back(); }
-
-  // Adds a base backup that needs `value_ranges`, and returns those that it had to copy.
-  std::vector<StreamRange> add_base(uint64_t frame_count, const std::vector<StreamRange>& value_ranges = {}) {
-    const StreamPosition start = make_position(frame_count);
-    begin_base(catalog, record, {.checkpoint = {start.scn, {start}, start.scn}}, false);
-    std::vector<StreamRange> missing_ranges = reuse_values(catalog, value_ranges);
-    std::vector<StreamFile> files;
-    for (const StreamRange& range : missing_ranges)
-      directory.append_block(files, {range}, Bytes(range.end.value - range.start.value, 'v'))
-          .ranges.push_back(range);
-    std::ranges::copy(files, std::back_inserter(get_base().value_files));
-    get_base().is_copied = true;
-    get_base().end_time = start.time;
-    return missing_ranges;
-  }
-  void add_pages(const std::vector<PageId>& page_ids, char content,
-                 const std::vector<PageRange>& unchanged_pages = {}) {
-    const BlockHeader header{{}, page_ids, unchanged_pages};
-    directory.append_block(get_base().page_layers.back(), header, Bytes(page_ids.size() * kPageSize, content))
-        .end = header.get_page_end();
-  }
-  // Adds one file.
-  void add_redo(uint64_t frame_count, char content = 'r') {
-    auto& [files, tail] = get_series().streams[0];
-    const StreamPosition end = make_position(frame_count);
-    RedoFile& file = directory.append_block(files, {{0, tail.offset, end.offset}},
-                                            Bytes(end.offset.value - tail.offset.value, content));
-    file.start = tail;
-    file.end = tail = end;
-    get_series().last_scn = end.scn;
-    get_series().last_time = end.time;
-    commit_and_delete();
-  }
-  bool commit_and_delete() {
-    directory.commit_changes();
-    return directory.delete_unreferenced_data();
-  }
-  void add_epoch(uint64_t frame_count) {
-    const StreamPosition end = make_position(frame_count);
-    record.configuration.cuts.push_back(
-        {record.configuration.epoch, {end}, ScnVector::make_uniform(end.scn, 1)});
-    record.history.push_back({{.id = ++record.configuration.epoch.value, .target = "b"}});
-    EXPECT_TRUE(adopt_record(catalog, record));
-  }
-
-  const std::filesystem::path path = create_test_directory();
-  BackupDirectory directory{path, Access::kCreate};
-  Catalog& catalog = directory.get_catalog();
-  ClusterRecord record;
-};
-
 TEST_F(BackupTest, IncrementKeepsUnchangedPagesAfterExpiryAndOmitsDeletedOnes) {
   add_base(1);
   add_pages({{1}, {2}, {3}, {9}}, 'a');
   add_redo(5);
   add_base(4);
   add_pages({{3}}, 'b', {{{1}, {2}}});
-  expire_backups(catalog, make_position(100).time);
+  expire_backups(make_position(100).time);
   ASSERT_TRUE(commit_and_delete());
   ASSERT_EQ(get_series().bases.size(), 1);
   PageReader pages(directory, get_base());
@@ -115,9 +41,9 @@ TEST_F(BackupTest, ExpiryKeepsRedoWhoseValuesAreReusedAndDropsSparseFiles) {
   add_redo(20);
   EXPECT_THAT(add_base(20, {make_range(2, 3), make_range(10, 14), make_range(15, 20)}),
               ElementsAre(make_range(2, 3)));
-  expire_backups(catalog, make_position(19).time);
+  expire_backups(make_position(19).time);
   EXPECT_NE(get_series().find_base({190}), nullptr);
-  expire_backups(catalog, make_position(20).time);
+  expire_backups(make_position(20).time);
   EXPECT_EQ(get_series().find_base({190}), nullptr);
   {
     const BackupDirectory reader(path, Access::kRead);
@@ -132,16 +58,60 @@ TEST_F(BackupTest, ExpiryKeepsRedoWhoseValuesAreReusedAndDropsSparseFiles) {
   EXPECT_TRUE(values.read_bytes({0, {14 * kBlockSize}}).empty());
 }
 
+TEST_F(BackupTest, FileCheckResumesAfterItsDeadlineAndReadsOnlyRequiredFiles) {
+  add_base(10, {make_range(0, 2), make_range(3, 5), make_range(6, 8)});
+  add_redo(20);
+  add_base(20, {make_range(0, 2), make_range(3, 5), make_range(6, 8)});
+  const FileSizes required_files = list_required_files(get_series(), get_base());
+  ASSERT_TRUE(std::filesystem::remove(path / "blocks-0000000002"));
+  std::fstream(path / "blocks-0000000001").seekp(-1, std::ios::end).put('x');
+
+  FileChecker checker(directory, list_referenced_files(catalog));
+  for (int block_index = 0; block_index < 2; ++block_index) {
+    EXPECT_FALSE(checker.find_damage(required_files, TimePoint{}));
+    EXPECT_TRUE(checker.has_unchecked_files(required_files));
+  }
+  EXPECT_EQ(checker.find_damage(required_files, TimePoint{}).value_or(FileDamage{}).file_number, 1);
+  EXPECT_FALSE(checker.has_unchecked_files(required_files));
+  checker.restart_check(list_referenced_files(catalog));
+  EXPECT_TRUE(checker.find_damage(required_files));
+}
+
 TEST_F(BackupTest, ExpiryKeepsTheSeriesBeforeAGapUntilTheNextIsRestorable) {
   add_base(1);
   close_series(catalog);
   add_base(50);
   get_base().is_copied = false;
-  expire_backups(catalog, make_position(100).time);
+  expire_backups(make_position(100).time);
   EXPECT_EQ(catalog.series.size(), 2);
   get_base().is_copied = true;
-  expire_backups(catalog, make_position(100).time);
+  expire_backups(make_position(100).time);
   EXPECT_EQ(catalog.series.size(), 1);
+}
+
+TEST_F(BackupTest, ExpiryKeepsTheSeriesBeforeAnAbandonedOne) {
+  add_base(1);
+  close_series(catalog);
+  add_base(50);
+  get_series().state = SeriesState::kAbandoned;
+  expire_backups(make_position(40).time);
+  EXPECT_THAT(describe_coverage(catalog), HasSubstr("covers SCN 10 "));
+}
+
+TEST_F(BackupTest, VerificationFailsIfOnlyAnAbandonedSeriesIsRestorable) {
+  add_base(1);
+  get_series().state = SeriesState::kAbandoned;
+  EXPECT_THAT([&] { std::ignore = verify_directory(directory); },
+              ThrowsMessage<BackupError>(HasSubstr("no complete backup")));
+  add_base(50);
+  EXPECT_THAT(verify_directory(directory), HasSubstr("covers SCN 500 "));
+}
+
+TEST_F(BackupTest, BaseAfterAGapSharesNoRedoFile) {
+  add_base(10, {make_range(0, 10)});
+  add_redo(20);
+  close_series(catalog);
+  EXPECT_THAT(add_base(50, {make_range(0, 20)}), ElementsAre(make_range(10, 20)));
 }
 
 TEST_F(BackupTest, LosslessCutReplacesOnlyUnprotectedFrames) {
@@ -232,11 +202,11 @@ TEST_F(BackupTest, VerificationFindsEveryChangedByte) {
 
 TEST_F(BackupTest, RefusesALaterFormatVersion) {
   std::string content = read_small_file(path / "catalog-1").value();
-  store_unaligned(&content[4], uint32_t{2});
+  store_unaligned(&content[4], uint32_t{3});
   store_unaligned(content.data(), compute_crc32c(content.substr(4)));
   ASSERT_TRUE(write_private_file(path / "catalog-1", content));
   EXPECT_THAT([&] { directory.discard_changes(); },
-              ThrowsMessage<BackupError>(HasSubstr("format_version=2")));
+              ThrowsMessage<BackupError>(HasSubstr("format_version=3")));
 }
 
 TEST(SegmentCheckerTest, FindsDamageInFramesThatSpanRanges) {
@@ -261,33 +231,8 @@ TEST(SegmentCheckerTest, FindsDamageInFramesThatSpanRanges) {
   EXPECT_FALSE(check_with_damage(8 * kBlockSize + offsetof(FrameHeader, offset)));
 }
 
-// The base backup has the checkpoint SCN 10, and page 1 with SCN 5.
-class PageScnCheckerTest : public BackupTest {
+class PageScnCheckerTest : public PageChangeTest {
  protected:
-  PageScnCheckerTest() {
-    record.configuration.database_id = kTestDatabaseId;
-    add_base(1);
-    add_page({5});
-  }
-
-  void add_page(Scn scn) {
-    const Page page{.header = {.scn = scn}};
-    directory.append_block(get_base().page_layers.back(), {{}, {{1}}}, get_object_bytes(page)).end = {2};
-  }
-  // Adds a change of page 1 whose SCN is 10 above the last one.
-  void add_change(std::optional<Scn> previous_scn) {
-    auto& [files, tail] = get_series().streams[0];
-    const StreamPosition start = tail;
-    const Scn scn{tail.scn.value + 10};
-    RecordBuilder builder(scn, ScnVector::make_uniform(scn, 1));
-    const SharedBytes frame = make_test_frame(0, tail, builder.add_change({1}, previous_scn, {}).get_bytes(),
-                                              scn, Epoch{1}, start.time + 1s);
-    RedoFile& file = directory.append_block(files, {{0, start.offset, tail.offset}}, frame.get_span());
-    file.start = start;
-    file.end = tail;
-    get_series().last_scn = scn;
-    commit_and_delete();
-  }
   void expect_mismatch(const std::string& text) {
     EXPECT_THAT([&] { verify_page_scns(directory); }, ThrowsMessage<BackupError>(HasSubstr(text)));
   }
@@ -324,6 +269,15 @@ TEST_F(PageScnCheckerTest, AcceptsAFormatAndAPageThatIsNewerThanTheCheckpoint) {
   for (const uint64_t previous_scn : {20, 30, 40}) add_change(Scn{previous_scn});
   EXPECT_FALSE(checker.find_mismatch(get_series()));
   EXPECT_EQ(checker.get_checked_scn(), Scn{50});
+}
+
+TEST_F(PageChangeTest, ScnOfAPageNeedsOnlyTheHeaderOfItsBlock) {
+  commit_and_delete();
+  std::fstream(path / "blocks-0000000001").seekp(-1, std::ios::end).put('x');
+  PageReader pages(directory, get_base());
+  EXPECT_EQ(pages.read_page_scn({1}), Scn{5});
+  EXPECT_EQ(pages.read_page_scn({0}), Scn{});
+  EXPECT_THROW(std::ignore = pages.read_page({1}), FileDamageError);
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "cluster/operator/checkpoint_reader.h"
 #include "commands/admin/progress_bar.h"
 #include "commands/backup/backup_directory.h"
 #include "commands/backup/throttle.h"
@@ -12,32 +11,19 @@ namespace redoguard::backup {
 // the directory discards its changes.
 class BaseCopier {
  public:
-  using ValueBatch = std::vector<std::pair<ValuePosition, SharedBytes>>;
-
-  // `other_sites` are in the same epoch as `site`, and replace its damaged values.
+  // `other_sites` are in the same epoch as `site`, and replace its corrupt values.
   BaseCopier(ClusterConnection& cluster, BackupDirectory& directory, Throttle& throttle, std::string site,
              std::vector<std::string> other_sites);
 
-  // Returns whether it has advanced. The caller checks the source afterwards, and commits the changes.
-  bool copy_until(TimePoint deadline);
+  // Returns whether it has advanced. `source` is the status of the site. The caller commits the changes.
+  bool copy_until(const StorageStatus& source, TimePoint deadline);
 
  private:
-  // Bytes that neither frame checksums nor another site could confirm.
-  struct DeferredBatch {
-    std::vector<StreamRange> ranges;
-    uint32_t checksum = 0;  // Of the last read.
-    int read_count = 1;
-  };
-
   [[nodiscard]] BaseBackup& get_base() { return directory_.get_catalog().series.back().bases.back(); }
+  void open_reader(const StorageStatus& source);
   void copy_pages(TimePoint deadline);
   void copy_values(TimePoint deadline);
-  void defer_partial_frame(ValueBatch& batch);
-  // Returns whether `batch` is known to be intact, possibly after replacing it with another site's copy.
-  [[nodiscard]] bool select_intact_copy(ValueBatch& batch);
-  void store_values(const ValueBatch& batch);
-  void check_referenced_values();
-  void copy_deferred_values(TimePoint deadline);
+  void store_values(const SegmentParts& parts);
   void report_progress();
 
   ClusterConnection& cluster_;
@@ -45,14 +31,12 @@ class BaseCopier {
   Throttle& throttle_;
   std::string site_;
   std::vector<std::string> other_sites_;
-  std::optional<std::vector<StreamRange>> missing_ranges_;
-  std::span<const StreamRange> remaining_ranges_;
+  std::shared_ptr<CheckpointReader> reader_;  // Used on the loop, where a read may outlive this object.
+  bool are_values_copied_ = false;
   uint64_t value_size_ = 0;
   uint64_t remaining_value_size_ = 0;
   std::vector<StreamFile> new_value_files_;  // These are also the last value files of the base backup.
-  ValueBatch partial_frame_;  // Read, and stored once the rest of the frame has been verified with it.
-  std::deque<DeferredBatch> deferred_batches_;
-  size_t checked_batch_count_ = 0;  // The first deferred batches, which were read before the last check.
+  ValuePosition stored_end_;                 // Of the last block in `new_value_files_`.
   ProgressCallback on_progress_ = make_progress_bar();
 };
 

@@ -94,8 +94,10 @@ std::vector<StreamRange> reuse_values(Catalog& catalog, const std::vector<Stream
   if (series == nullptr || !base.reuses_values) return missing.list_ranges();
   // Earlier redo files may be the damaged ones that a full base backup has replaced.
   const BaseBackup& parent = *series->find_base(series->last_scn);
-  for (const std::vector<StreamFile>& entries :
-       {parent.value_files, series->list_redo_files(parent.checkpoint)}) {
+  // PageScnChecker reads only the redo of the open series, so it would miss damage in that of another.
+  std::vector<StreamFile> redo_files;
+  if (series == &catalog.series.back()) redo_files = series->list_redo_files(parent.checkpoint);
+  for (const std::vector<StreamFile>& entries : {parent.value_files, redo_files}) {
     for (const StreamFile& entry : entries) {
       const std::vector<StreamRange> used_ranges = missing.remove_ranges(entry.ranges);
       // A small part is copied again, or it would keep the whole file from expiring.

@@ -2,8 +2,8 @@
 
 // A data file of a backup is a sequence of blocks. docs/formats.md describes them.
 
-#include "commands/backup/catalog.h"
-#include "commands/backup/posix_file.h"
+#include "commands/backup/file_store.h"
+#include "platform/encryption/cipher.h"
 
 namespace redoguard::backup {
 
@@ -12,29 +12,35 @@ struct BlockHeader {
   StreamRange range;
   std::vector<PageId> page_ids;            // Ascending; the payload holds these.
   std::vector<PageRange> unchanged_pages;  // The previous layer describes these.
+  std::vector<Scn> page_scns;  // Of `page_ids`. BlockWriter sets them; releases up to 0.6.0 wrote none.
 
   [[nodiscard]] PageId get_page_end() const;
 };
 
 class BlockWriter {
  public:
-  // Creates or empties the file.
-  BlockWriter(const std::filesystem::path& path, uint64_t backup_id, uint64_t number);
+  // `cipher` is null for an unencrypted backup.
+  BlockWriter(std::unique_ptr<OutputFile> file, uint64_t backup_id, uint64_t number,
+              std::shared_ptr<const Cipher> cipher);
 
   // Returns the reference that includes the block. It is durable after sync_blocks.
-  FileReference append_block(const BlockHeader& header, ByteSpan payload);
+  FileReference append_block(BlockHeader header, ByteSpan payload);
   void sync_blocks();
   [[nodiscard]] bool is_full() const;
 
  private:
-  PosixFile file_;
+  std::unique_ptr<OutputFile> file_;
+  std::shared_ptr<const Cipher> cipher_;
   uint64_t backup_id_;
   FileReference reference_;
   uint64_t synced_size_ = 0;
   uint32_t block_count_ = 0;
 };
 
-// Throws BackupError with the path if the file is missing or damaged.
+// Throws BackupError if `file` is shorter than `reference`.
+void check_file_size(const InputFile& file, const FileReference& reference);
+
+// Throws FileDamageError with the path if the file is missing, or if a requested block is damaged.
 class BlockReader {
  public:
   struct Block {
@@ -42,24 +48,31 @@ class BlockReader {
     uint64_t payload_offset = 0;
     uint64_t payload_size = 0;
     uint32_t payload_checksum = 0;
+    CipherSeal payload_seal;
   };
 
-  // Reads all headers.
-  BlockReader(const std::filesystem::path& path, uint64_t backup_id, const FileReference& reference);
+  // Reads the headers up to the first damaged one. The blocks before it stay readable.
+  BlockReader(FileStore& store, uint64_t backup_id, const FileReference& reference,
+              std::shared_ptr<const Cipher> cipher);
 
   [[nodiscard]] bool covers_reference(const FileReference& reference) const {
     return reference.number == reference_.number && reference.size <= reference_.size;
   }
   [[nodiscard]] const std::vector<Block>& get_blocks() const { return blocks_; }
+  // Throws if get_blocks omits the end of the reference.
+  void check_completeness() const;
   // Keeps the last payload in memory.
   const SharedBytes& read_payload(const Block& block);
 
  private:
-  [[noreturn]] void throw_damage(uint64_t offset) const;
+  void read_headers(uint64_t backup_id);
+  [[noreturn]] void throw_damage(uint64_t offset, std::string_view reason = "checksum mismatch") const;
 
-  PosixFile file_;
+  std::unique_ptr<InputFile> file_;
+  std::shared_ptr<const Cipher> cipher_;
   FileReference reference_;
   std::vector<Block> blocks_;  // Ascending by position in the streams, or by page.
+  std::optional<BackupError> header_error_;
   uint64_t cached_offset_ = 0;
   SharedBytes cached_payload_;
 };

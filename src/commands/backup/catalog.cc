@@ -66,20 +66,22 @@ ClusterRecord add_older_epochs(ClusterRecord record, const ClusterRecord& older_
   return record;
 }
 
-void expire_bases(Series& series, WallTime cutoff_time) {
-  std::vector<BaseBackup>& bases = series.bases;
-  while (bases.size() > 1 && series.is_restorable(bases[1]) && bases[1].end_time <= cutoff_time)
-    bases.erase(bases.begin());
-  for (StreamIndex stream = 0; stream < series.streams.size(); ++stream) {
-    std::erase_if(series.streams[stream].files, [&](const RedoFile& file) {
-      return std::ranges::all_of(bases, [&](const BaseBackup& base) {
-        return file.end.offset <= base.checkpoint.starts[stream].offset;
-      });
-    });
+template <typename Entry>
+void add_files(FileSizes& sizes, const std::vector<Entry>& entries) {
+  for (const Entry& entry : entries) {
+    uint64_t& size = sizes[entry.file.number];
+    size = std::max(size, entry.file.size);
   }
 }
 
+void add_base_files(FileSizes& sizes, const BaseBackup& base) {
+  for (const PageLayer& layer : base.page_layers) add_files(sizes, layer);
+  add_files(sizes, base.value_files);
+}
+
 }  // namespace
+
+WallTime Series::get_last_time() const { return std::min(last_time, get_oldest_time(get_tails())); }
 
 const BaseBackup* Series::find_base(Scn scn) const {
   const auto base = std::find_if(bases.rbegin(), bases.rend(), [&](const BaseBackup& candidate) {
@@ -117,21 +119,24 @@ uint64_t get_layer_size(const PageLayer& layer) {
   return size;
 }
 
-std::map<uint64_t, uint64_t> list_referenced_files(const Catalog& catalog) {
-  std::map<uint64_t, uint64_t> sizes;
-  const auto add_files = [&](const auto& entries) {
-    for (const auto& entry : entries) {
-      uint64_t& size = sizes[entry.file.number];
-      size = std::max(size, entry.file.size);
-    }
-  };
+FileSizes list_referenced_files(const Catalog& catalog) {
+  FileSizes sizes;
   for (const Series& series : catalog.series) {
-    std::ranges::for_each(series.streams, add_files, &ArchivedStream::files);
-    for (const BaseBackup& base : series.bases) {
-      std::ranges::for_each(base.page_layers, add_files);
-      add_files(base.value_files);
-    }
+    for (const ArchivedStream& stream : series.streams) add_files(sizes, stream.files);
+    for (const BaseBackup& base : series.bases) add_base_files(sizes, base);
   }
+  return sizes;
+}
+
+FileSizes list_base_files(const BaseBackup& base) {
+  FileSizes sizes;
+  add_base_files(sizes, base);
+  return sizes;
+}
+
+FileSizes list_required_files(const Series& series, const BaseBackup& base) {
+  FileSizes sizes = list_base_files(base);
+  add_files(sizes, series.list_redo_files(base.checkpoint));
   return sizes;
 }
 
@@ -145,14 +150,13 @@ std::string describe_range(const Series& series) {
   const BaseBackup& base = series.bases.front();
   return fmt::format("SCN {} ({}) to SCN {} ({})", base.get_first_scn(),
                      format_wall_time(series.get_first_time()), series.last_scn,
-                     format_wall_time(series.last_time));
+                     format_wall_time(series.get_last_time()));
 }
 
 std::string describe_coverage(const Catalog& catalog) {
   std::vector<std::string> ranges;
   for (const Series& series : catalog.series) {
-    if (series.is_restorable() && series.state != SeriesState::kAbandoned)
-      ranges.push_back(describe_range(series));
+    if (series.is_restorable_by_default()) ranges.push_back(describe_range(series));
   }
   if (ranges.empty()) return "the directory holds no complete backup";
   return fmt::format("the backup covers {}", fmt::join(ranges, " and, after a gap, "));
@@ -206,17 +210,6 @@ bool adopt_record(Catalog& catalog, const ClusterRecord& record) {
   }
   remove_unrestorable_series(catalog);
   return has_changed;
-}
-
-void expire_backups(Catalog& catalog, WallTime cutoff_time) {
-  const auto newest = std::find_if(catalog.series.rbegin(), catalog.series.rend(),
-                                   [](const Series& series) { return series.is_restorable(); });
-  if (newest == catalog.series.rend()) return;
-  std::erase_if(catalog.series, [&, newest_number = newest->number](const Series& series) {
-    return series.state != SeriesState::kOpen && series.number != newest_number &&
-           series.last_time < cutoff_time;
-  });
-  for (Series& series : catalog.series) expire_bases(series, cutoff_time);
 }
 
 }  // namespace redoguard::backup

@@ -15,6 +15,9 @@ struct FileReference {
   uint64_t size = 0;
 };
 
+// The largest referenced size of each file, by number.
+using FileSizes = std::map<uint64_t, uint64_t>;
+
 struct PageFile {
   FileReference file;
   PageId end;  // The file describes the pages from the end of the previous one up to this one.
@@ -80,7 +83,13 @@ struct Series {
     return base.is_copied && base.get_first_scn() <= last_scn;
   }
   [[nodiscard]] bool is_restorable() const { return !bases.empty() && is_restorable(bases.front()); }
-  [[nodiscard]] WallTime get_first_time() const { return std::min(bases.front().end_time, last_time); }
+  // Whether `restore` can use it without `--series`.
+  [[nodiscard]] bool is_restorable_by_default() const {
+    return is_restorable() && state != SeriesState::kAbandoned;
+  }
+  // `last_time`, unless the clock has stepped back since.
+  [[nodiscard]] WallTime get_last_time() const;
+  [[nodiscard]] WallTime get_first_time() const { return std::min(bases.front().end_time, get_last_time()); }
   // The newest base backup from which `scn` can be restored, if there is one.
   [[nodiscard]] const BaseBackup* find_base(Scn scn) const;
   [[nodiscard]] std::vector<StreamFile> list_redo_files() const;
@@ -105,8 +114,11 @@ struct Catalog {
 };
 
 [[nodiscard]] uint64_t get_layer_size(const PageLayer& layer);
-// The largest referenced size of each file, by number.
-[[nodiscard]] std::map<uint64_t, uint64_t> list_referenced_files(const Catalog& catalog);
+[[nodiscard]] FileSizes list_referenced_files(const Catalog& catalog);
+// The pages and values of `base`.
+[[nodiscard]] FileSizes list_base_files(const BaseBackup& base);
+// The pages, values and redo that a restore from `base` to the end of `series` can read.
+[[nodiscard]] FileSizes list_required_files(const Series& series, const BaseBackup& base);
 [[nodiscard]] uint64_t get_referenced_size(const Catalog& catalog);
 // Requires that `series` is restorable.
 [[nodiscard]] std::string describe_range(const Series& series);
@@ -120,7 +132,5 @@ void split_series(Catalog& catalog, size_t base_count, Scn last_scn, WallTime la
 // Applies the cuts of `record` to each series, and returns whether one has changed. A series that loses
 // restorable commits leaves an abandoned copy. Throws SiteError if `record` is of an earlier epoch.
 bool adopt_record(Catalog& catalog, const ClusterRecord& record);
-// Removes what no restore to `cutoff_time` or later needs, but never the newest restorable base backup.
-void expire_backups(Catalog& catalog, WallTime cutoff_time);
 
 }  // namespace redoguard::backup

@@ -1,8 +1,11 @@
 #include "commands/backup/commands.h"
 
 #include "commands/backup/archiver.h"
+#include "commands/backup/clone.h"
+#include "commands/backup/expirer.h"
+#include "commands/backup/listing.h"
 #include "commands/backup/maintenance.h"
-#include "commands/backup/restorer.h"
+#include "commands/backup/trial_restore.h"
 #include "platform/config/command.h"
 
 namespace redoguard {
@@ -38,12 +41,12 @@ std::string run_backup_command(const ConfigLoader& load_file, const BackupArgume
   }
   if (arguments.lists) {
     const BackupDirectory directory(options.directory, Access::kRead);
-    return (arguments.is_json ? format_listing_json : format_listing_text)(directory.get_catalog());
+    return (arguments.is_json ? format_listing_json : format_listing_text)(directory);
   }
   if (options.expiry_age && !options.follows) {
     if (options.is_full) throw CLI::ValidationError("--full", "--expire takes no backup without --follow");
     BackupDirectory directory(options.directory, Access::kWrite);
-    return expire_directory(directory, *options.expiry_age);
+    return expire_directory(directory, *options.expiry_age, get_last_frame_time(directory.get_catalog()));
   }
   const Config config = get_value(load_file());
   return arguments.releases ? release_claim(config, options.directory, arguments.backup_id)
@@ -54,11 +57,14 @@ void add_backup_command(CLI::App& application) {
   const auto arguments = std::make_shared<BackupArguments>();
   BackupOptions& options = arguments->options;
   CLI::App& command = add_command_with_config_loader(
-      application, "backup", "Copy the database to a directory, online and incrementally",
+      application, "backup", "Copy the database to a directory or an object store, online and incrementally",
       [arguments](const ConfigLoader& load_file) {
         return print_summary(run_backup_command(load_file, *arguments));
       });
-  command.add_option("DIR", options.directory, "The backup directory")->required();
+  command.add_option("DIR", options.directory, "The backup directory, or s3://BUCKET/PREFIX")
+      ->required()
+      ->type_name(kBackupLocationType);
+  add_backup_key_option(command);
   CLI::Option* follow =
       command.add_flag("--follow", options.follows, "Keep archiving redo until the command is stopped");
   CLI::Option* expire = add_duration_option(
@@ -93,21 +99,72 @@ void add_backup_command(CLI::App& application) {
       ->needs("--release");
 }
 
-void add_restore_command(CLI::App& application) {
-  const auto options = std::make_shared<RestoreOptions>();
-  CLI::App& command = add_cluster_command(
-      application, "restore", "Create the database of a new cluster from a backup, instead of `init`",
-      [options](const Config& config) { return print_summary(run_restore(config, *options)); });
-  command.add_option("DIR", options->directory, "The backup directory")->required();
-  CLI::App& target = *command.add_option_group("Target")->require_option(1);
-  target.add_option("--to-scn", options->target.scn.value, "Include the commits up to this SCN")
+void add_target_options(CLI::App& command, RestoreOptions& options) {
+  CLI::App& target = *command.add_option_group("Target")->require_option(0, 1);
+  target.add_option("--to-scn", options.target.scn.value, "Include the commits up to this SCN")
       ->check(CLI::NonNegativeNumber);
-  add_time_option(target, "--to-time", options->target.time, "Stop before the first commit after this time");
+  add_time_option(target, "--to-time", options.target.time, "Stop before the first commit after this time");
   command
-      .add_option("--series", options->target.series_number,
+      .add_option("--series", options.target.series_number,
                   "Use this series of `backup --list`, even an abandoned one")
       ->check(CLI::PositiveNumber);
-  add_duration_option(command, "--timeout", options->timeout, "Fail after this long without progress");
+  add_duration_option(command, "--timeout", options.timeout, "Fail after this long without progress");
+}
+
+void add_restore_command(CLI::App& application) {
+  const auto options = std::make_shared<RestoreOptions>();
+  const auto work_directory = std::make_shared<std::filesystem::path>("/var/tmp");
+  CLI::App& command = add_command_with_config_loader(
+      application, "restore", "Create the database of a new cluster from a backup, instead of `init`",
+      [=, &application](const ConfigLoader& load_file) {
+        const CLI::App& parsed = *application.get_subcommand("restore");
+        const bool has_target = parsed.count("--to-scn") + parsed.count("--to-time") != 0;
+        if (parsed.count("--test") != 0)
+          return print_summary(run_trial_restore(*options, has_target, *work_directory));
+        if (!has_target) throw CLI::RequiredError("--to-scn or --to-time");
+        return load_file().and_then(require_cluster_credentials).and_then([&](const Config& config) {
+          return print_summary(run_restore(config, *options));
+        });
+      });
+  command.add_flag("--test")->description(
+      "Restore into a temporary cluster, verify and time that, and delete it; default the newest SCN");
+  command.add_option("--work-directory", *work_directory, "Where --test keeps its copy")
+      ->capture_default_str()
+      ->type_name("DIR")
+      ->needs("--test");
+  command.add_option("DIR", options->directory, "The backup directory, or s3://BUCKET/PREFIX")
+      ->required()
+      ->type_name(kBackupLocationType);
+  add_backup_key_option(command);
+  add_target_options(command, *options);
+}
+
+void add_clone_command(CLI::App& application) {
+  const auto options = std::make_shared<CloneOptions>();
+  CLI::App& command = add_command_with_config_loader(
+      application, "clone",
+      "Serve a writable copy with a new database identifier, until the command is stopped",
+      [options, &application](const ConfigLoader& load_file) -> Result<> {
+        const CLI::App& parsed = *application.get_subcommand("clone");
+        options->has_target = parsed.count("--to-scn") + parsed.count("--to-time") != 0;
+        if (parsed.count("--from-site") == 0) run_clone(*options, std::nullopt);
+        if (options->has_target || parsed.count("--series") != 0)
+          throw CLI::ValidationError("--from-site", "an earlier state needs --from-backup");
+        run_clone(*options, get_value(load_file()));
+      });
+  CLI::App& source = *command.add_option_group("Source")->require_option(1);
+  source.add_option("--from-site", options->source_site, "The preferred source of the current state")
+      ->type_name("SITE");
+  source
+      .add_option("--from-backup", options->restore.directory, "The backup directory, or s3://BUCKET/PREFIX")
+      ->type_name(kBackupLocationType);
+  add_backup_key_option(command);
+  add_target_options(command, options->restore);
+  command.add_option("--work-directory", options->work_directory, "Where the copy is kept")
+      ->capture_default_str()
+      ->type_name("DIR");
+  command.add_option("--port", options->postgres_port,
+                     "The port for clients, on loopback; default a free one");
 }
 
 }  // namespace
@@ -115,6 +172,7 @@ void add_restore_command(CLI::App& application) {
 void register_backup_commands(CLI::App& application) {
   add_backup_command(application);
   add_restore_command(application);
+  add_clone_command(application);
 }
 
 }  // namespace redoguard

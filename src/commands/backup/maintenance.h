@@ -8,18 +8,12 @@
 
 namespace redoguard::backup {
 
-[[nodiscard]] std::string format_listing_text(const Catalog& catalog);
-[[nodiscard]] std::string format_listing_json(const Catalog& catalog);
-// Reads the whole file. nullopt if it is intact.
-[[nodiscard]] std::optional<std::string> find_file_damage(const BackupDirectory& directory,
-                                                          const FileReference& reference);
-// Reads every referenced byte. The error names each damaged or missing file.
+// Reads every referenced byte. The error names each damaged or missing file, and what is restorable
+// nevertheless.
 [[nodiscard]] std::string verify_directory(const BackupDirectory& directory,
                                            const ProgressCallback& on_progress = {});
 // Compares the redo with the pages. The error names each base backup from which a restore would stop.
 void verify_page_scns(const BackupDirectory& directory);
-// Keeps what a restore to any time within the last `age` needs.
-[[nodiscard]] std::string expire_directory(BackupDirectory& directory, Duration age);
 // Removes the claim of the directory `path`, which need not exist any more, from all sites. A
 // `backup_id` other than 0 selects one of several claims with that path.
 [[nodiscard]] std::string release_claim(const Config& config, const std::filesystem::path& path,

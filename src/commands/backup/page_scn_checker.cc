@@ -3,8 +3,8 @@
 namespace redoguard::backup {
 namespace {
 
-// The pages of one block, which is read and verified as a whole.
-constexpr uint64_t kGroupPageCount = 512;
+// Loading a group reads all block headers of a file in each layer, so it covers a large part of one.
+constexpr uint64_t kGroupPageCount = 32768;
 
 // The highest SCN that is restored from `base`.
 Scn get_last_target_scn(const Series& series, const BaseBackup& base) {
@@ -113,10 +113,8 @@ void PageScnChecker::replay_record(MergedRecord record, PageReader& pages, BaseM
 Scn& PageScnChecker::load_page_scn(PageId page_id, PageReader& pages) {
   const uint64_t group_index = page_id.value / kGroupPageCount;
   std::vector<Scn>& scns = replay_->page_scns[group_index];
-  while (scns.size() < kGroupPageCount) {
-    const ByteSpan page = pages.read_page({group_index * kGroupPageCount + scns.size()});
-    scns.push_back(page.empty() ? Scn{} : load_unaligned<PageHeader>(page.data()).scn);
-  }
+  while (scns.size() < kGroupPageCount)
+    scns.push_back(pages.read_page_scn({group_index * kGroupPageCount + scns.size()}));
   return scns[page_id.value % kGroupPageCount];
 }
 

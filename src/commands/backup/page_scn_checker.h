@@ -33,7 +33,7 @@ class PageScnChecker {
   PageScnChecker(const BackupDirectory& directory, Scn checked_scn)
       : directory_(directory), checked_scn_(checked_scn) {}
 
-  // Continues up to the last SCN of `series`, or until `deadline`. Throws BackupError for a damaged file; the
+  // Continues up to the last SCN of `series`, or until `deadline`. Throws BackupError for a corrupt file; the
   // next call then skips the base backup that needs it.
   [[nodiscard]] std::optional<BaseMismatch> find_mismatch(const Series& series,
                                                           TimePoint deadline = TimePoint::max());

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "common/files/file_owner.h"
+
 namespace redoguard::backup {
 namespace {
 
@@ -14,7 +16,7 @@ std::shared_ptr<char> allocate_aligned_buffer(uint64_t size) {
 }  // namespace
 
 PosixFile::PosixFile(std::filesystem::path path, int flags)
-    : path_(std::move(path)), descriptor_(open(path_.c_str(), flags | O_CLOEXEC, 0600)) {
+    : path_(std::move(path)), descriptor_(open_private_file(path_, flags)) {
   if (!descriptor_.is_open()) throw_system_error("open");
 }
 
@@ -64,16 +66,6 @@ void PosixFile::write_range(uint64_t offset, ByteSpan bytes) const {
 void PosixFile::sync_file() const {
   if (fsync(descriptor_.get_number()) != 0) throw_system_error("flush");
   posix_fadvise(descriptor_.get_number(), 0, 0, POSIX_FADV_DONTNEED);
-}
-
-bool PosixFile::lock_byte(int offset, int type, bool waits) const {
-  struct flock lock {};
-  lock.l_type = static_cast<int16_t>(type);
-  lock.l_start = offset;
-  lock.l_len = 1;
-  if (fcntl(descriptor_.get_number(), waits ? F_OFD_SETLKW : F_OFD_SETLK, &lock) == 0) return true;
-  if (errno != EAGAIN && errno != EACCES) throw_system_error("lock");
-  return false;
 }
 
 }  // namespace redoguard::backup

@@ -16,7 +16,7 @@ inline constexpr uint64_t kMinDirectSize = 256 * kKibibyte;
 // Blocking I/O on a file or directory. A failure throws BackupError with the path.
 class PosixFile {
  public:
-  // `flags` are those of open(2). A new file gets mode 0600.
+  // `flags` are those of open_private_file.
   PosixFile(std::filesystem::path path, int flags);
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
@@ -25,9 +25,6 @@ class PosixFile {
   void write_range(uint64_t offset, ByteSpan bytes) const;
   // Also drops the content from the page cache, so that a verification reads the disk.
   void sync_file() const;
-  // Locks the byte at `offset` as F_RDLCK or F_WRLCK until this object is destroyed. Returns false if another
-  // holder prevents that, unless `waits`.
-  [[nodiscard]] bool lock_byte(int offset, int type, bool waits) const;
 
  private:
   // Returns whether the next transfer, of this range, is direct.

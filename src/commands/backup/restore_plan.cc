@@ -3,6 +3,7 @@
 #include "cluster/control/agent_settings.h"
 #include "cluster/control/epoch_history.h"
 #include "commands/backup/archived_redo.h"
+#include "commands/backup/time_search.h"
 #include "common/base/checksum.h"
 #include "common/protocol/stream_positions.h"
 
@@ -31,12 +32,17 @@ RestorePlan make_plan(const Catalog& catalog, const Series& series, const BaseBa
 RestorePlan plan_restore(const BackupDirectory& directory, const RestoreTarget& target) {
   const Catalog& catalog = directory.get_catalog();
   const std::vector<const Series*> candidates = select_series(catalog, target.series_number);
+  std::optional<RestorePlan> outage_plan;
   for (const Series* series : candidates) {
-    const std::optional<Scn> scn =
-        target.time ? find_scn_at_time(directory, *series, *target.time) : target.scn;
-    if (const BaseBackup* base = scn ? series->find_base(*scn) : nullptr)
-      return make_plan(catalog, *series, *base, *scn);
+    const std::optional<TimeSearchResult> result =
+        target.time ? find_scn_at_time(directory, *series, *target.time) : TimeSearchResult{target.scn, true};
+    const BaseBackup* base = result ? series->find_base(result->scn) : nullptr;
+    if (base == nullptr) continue;
+    if (result->has_nearby_frames) return make_plan(catalog, *series, *base, result->scn);
+    // A series that starts during a backward clock step seems to span the times of older ones.
+    if (!outage_plan) outage_plan.emplace(make_plan(catalog, *series, *base, result->scn));
   }
+  if (outage_plan) return *outage_plan;
   throw BackupError(ErrorCode::kNotFound, "cannot restore to {}: {}",
                     target.time ? format_wall_time(*target.time) : fmt::format("SCN {}", target.scn),
                     target.series_number == 0 ? describe_coverage(catalog)

@@ -3,20 +3,21 @@
 #include <spdlog/spdlog.h>
 
 #include "commands/admin/initialize.h"
+#include "commands/backup/intact_catalog.h"
 #include "commands/backup/site_loader.h"
 
 namespace redoguard::backup {
 namespace {
 
-constexpr Duration kPollInterval = 100ms;
+constexpr Duration kRestorePollInterval = 100ms;
 constexpr Duration kInstanceStartTimeout = 15s;
 
 class Restorer {
  public:
-  Restorer(const Config& config, const RestoreOptions& options)
+  Restorer(const Config& config, const RestoreOptions& options, const BackupDirectory& directory)
       : config_(config),
         options_(options),
-        directory_(options.directory, Access::kRead),
+        directory_(directory),
         plan_(plan_restore(directory_, options.target)),
         cluster_(config, {.status_timeout = 5s}) {}
 
@@ -38,7 +39,7 @@ class Restorer {
 
  private:
   bool repeat_attempt(bool (Restorer::*attempt)()) {
-    for (std::optional<TimePoint> failure_time;; std::this_thread::sleep_for(kPollInterval)) {
+    for (std::optional<TimePoint> failure_time;; std::this_thread::sleep_for(kRestorePollInterval)) {
       const uint64_t initial_progress = progress_;
       try {
         return (this->*attempt)();
@@ -136,7 +137,7 @@ class Restorer {
 
   const Config& config_;
   const RestoreOptions& options_;
-  const BackupDirectory directory_;
+  const BackupDirectory& directory_;
   const RestorePlan plan_;
   ClusterConnection cluster_;
   const TimePoint start_time_ = Clock::now();
@@ -146,7 +147,20 @@ class Restorer {
 }  // namespace
 
 std::string run_restore(const Config& config, const RestoreOptions& options) {
-  return Restorer(config, options).restore_database();
+  BackupDirectory directory(options.directory, Access::kRead);
+  const Catalog stored_catalog = directory.get_catalog();
+  DamagedFiles damaged_files = find_incomplete_files(directory);
+  for (const auto& [number, description] : damaged_files) spdlog::warn("{}", description);
+  // Each further damaged file leads to an earlier base backup, or to a refusal with the remaining ranges.
+  while (true) {
+    directory.get_catalog() = make_intact_catalog(directory, stored_catalog, damaged_files);
+    try {
+      return Restorer(config, options, directory).restore_database();
+    } catch (const FileDamageError& error) {
+      if (!damaged_files.emplace(error.get_file_number(), error.what()).second) throw;
+      spdlog::warn("{}", error.what());
+    }
+  }
 }
 
 }  // namespace redoguard::backup

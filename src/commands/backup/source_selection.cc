@@ -21,9 +21,10 @@ const SiteStatus& get_unchanged_source(const ClusterState& state, const std::str
   const SiteStatus* status = find_site_status(state.statuses, site);
   if (status == nullptr || !is_possible_source(*status, record) ||
       status->storage.checkpoint.scn < initial_status.storage.checkpoint.scn ||
-      status->storage.view.storage_start_id != initial_status.storage.view.storage_start_id) {
-    throw SiteError(ErrorCode::kUnavailable, "site {} is unreachable, has restarted or has changed its epoch",
-                    site);
+      status->storage.view.storage_start_id != initial_status.storage.view.storage_start_id ||
+      status->storage.view.record.revision != initial_status.storage.view.record.revision) {
+    throw SiteError(ErrorCode::kUnavailable,
+                    "site {} is unreachable, has restarted or has changed its site record", site);
   }
   return *status;
 }
@@ -37,44 +38,52 @@ bool shows_all_acknowledged_commits(const ClusterState& state) {
   const bool has_standby = standby != nullptr && is_possible_source(*standby, record) &&
                            standby->is_verified() && configuration.requires_standby() &&
                            has_passed_barrier(configuration, configuration.synchronous_site, *standby);
+  // The primary changes a detached record without its standby, and a promotion does so without the primary.
+  if (record.is_detached) return has_primary && (has_standby || !configuration.requires_standby());
   // Without etcd, either site alone may have missed a promotion or a degradation.
-  return state.has_store_majority || record.is_detached ? has_primary || has_standby
-                                                        : has_primary && has_standby;
+  return state.has_store_majority ? has_primary || has_standby : has_primary && has_standby;
 }
 
 WallTime get_newest_redo_time(const ClusterState& state) {
-  WallTime time{};
+  std::pair<Scn, WallTime> newest;
   for (const auto& [site, status] : state.statuses) {
-    if (is_possible_source(status, *state.record)) time = std::max(time, get_newest_time(status.get_tails()));
+    if (!is_possible_source(status, *state.record)) continue;
+    newest =
+        std::max(newest, {status.get_durable_vector().get_maximum(), get_newest_time(status.get_tails())});
   }
-  return time;
+  return newest.second;
 }
 
 std::optional<std::string> select_source(const ClusterState& state, const SourcePreferences& preferences) {
   const ClusterConfiguration& configuration = state.record->configuration;
   const WallTime newest_time = get_newest_redo_time(state);
   std::optional<std::pair<std::array<bool, 7>, std::string>> best;
+  bool can_continue_redo = !preferences.hold;
   for (const auto& [site, status] : state.statuses) {
     if (!is_possible_source(status, *state.record)) continue;
     const std::vector<StreamPosition> tails = status.get_tails();
-    const bool lags = newest_time - get_oldest_time(tails) > kMaxSourceLag;
-    if (const std::optional<BackupClaim>& claim = preferences.claim) {
+    const bool lags = std::chrono::abs(newest_time - get_oldest_time(tails)) > kMaxSourceLag;
+    if (const std::optional<RetentionHold>& hold = preferences.hold) {
       const bool has_new_redo =
-          !std::ranges::equal(tails, claim->offsets, std::less_equal(), &StreamPosition::offset);
-      // Waiting for a site that needs a seed would hide a gap.
-      const bool has_stopped = newest_time - get_newest_time(tails) > kMaxSourceLag;
-      if (!retains_claimed_redo(status, *claim) || (has_stopped && !has_new_redo)) continue;
+          !std::ranges::equal(tails, hold->offsets, std::less_equal(), &StreamPosition::offset);
+      const bool has_stopped = std::chrono::abs(newest_time - get_newest_time(tails)) > kMaxSourceLag;
+      if (!retains_held_redo(status, *hold)) continue;
+      const bool is_exhausted = has_stopped && !has_new_redo;
+      can_continue_redo = can_continue_redo || !is_exhausted;
+      // It may still have the only intact pages of the base backup in progress.
+      if (is_exhausted && status.storage.checkpoint.scn < hold->scn) continue;
     }
     // Only an applier detects a lost page write from after the checkpoint.
     const bool lacks_applier = status.storage.view.applier.instance == InstanceId{};
     const std::pair candidate(
-        std::array{preferences.failed_sites.contains(site), lags, !status.storage.damage.empty(),
+        std::array{preferences.failed_sites.contains(site), lags, !status.storage.corruptions.is_empty(),
                    lacks_applier, site != preferences.preferred_site, site == configuration.primary_site,
                    site == configuration.synchronous_site},
         site);
     if (!best || candidate < *best) best = candidate;
   }
-  return best ? std::optional(best->second) : std::nullopt;
+  // Waiting for a site that needs a seed would hide a gap.
+  return best && can_continue_redo ? std::optional(best->second) : std::nullopt;
 }
 
 }  // namespace redoguard::backup

@@ -7,7 +7,7 @@
 namespace redoguard::backup {
 
 struct SourcePreferences {
-  std::optional<BackupClaim> claim;  // The source must be able to continue this redo.
+  std::optional<RetentionHold> hold;  // The source must be able to continue this redo.
   std::set<std::string> failed_sites;
   std::string preferred_site;
 };
@@ -15,11 +15,12 @@ struct SourcePreferences {
 // Whether the site has a complete database in the epoch of `record`.
 [[nodiscard]] bool is_possible_source(const SiteStatus& status, const ClusterRecord& record);
 // Returns the status of `site` in `state`. Throws SiteError if the bytes that were read from it since
-// `initial_status` may be those of an old disk, or of another history than that of `record`.
+// `initial_status` may be those of an old disk, of an unfinished seed, or of another history than that of
+// `record`.
 [[nodiscard]] const SiteStatus& get_unchanged_source(const ClusterState& state, const std::string& site,
                                                      const SiteStatus& initial_status,
                                                      const ClusterRecord& record);
-// The time of the newest frame of any site in the current epoch.
+// The latest frame time of the site with the highest SCN in the current epoch.
 [[nodiscard]] WallTime get_newest_redo_time(const ClusterState& state);
 // Prefers, in this order, a site that has not failed, does not lag, is undamaged, has an applier, is the
 // preferred one, is not the primary, and is not the synchronous standby.

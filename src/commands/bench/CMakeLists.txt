@@ -1,2 +1,2 @@
 pkg_check_modules(LIBPQ REQUIRED IMPORTED_TARGET GLOBAL libpq)
-redoguard_add_component(bench DEPENDS redoguard_config PkgConfig::LIBPQ OpenSSL::SSL)
+redoguard_add_component(bench DEPENDS redoguard_config redoguard_tls PkgConfig::LIBPQ OpenSSL::SSL)

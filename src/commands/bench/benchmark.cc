@@ -24,7 +24,7 @@ constexpr double kCoveredLatencySeconds = 0.04;
 // More threads cost more, because each wake-up finds less work. So past kUsualThreadCount, a thread is added
 // only when the others are saturated.
 constexpr double kRatePerThread = 15'000;
-constexpr double kMaxRatePerThread = 45'000;
+constexpr double kMaxRatePerThread = 20'000;  // With TLS, a thread is saturated at about 25,000.
 constexpr double kUsualThreadCount = 4;
 
 std::atomic<bool> is_interrupted = false;

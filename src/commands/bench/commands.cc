@@ -68,6 +68,9 @@ void validate_settings(const BenchSettings& settings) {
   require(settings.ledger_count == 1 ||
               (settings.key_kind != bench::KeyKind::kUuid && settings.key_kind != bench::KeyKind::kText),
           "--ledgers", "a ledger is a key range, so it needs --key bigint, composite or increasing");
+  require(settings.style != bench::TransactionStyle::kInteractive ||
+              (settings.participant_count == 0 && settings.overdraft_share == 0),
+          "--style", "interactive cannot be combined with --participants or --overdraft-share");
   require_range("--duration", settings.duration, 100ms, 24h);
   require_range("--burst-period", settings.burst_period, 1ms, 24h);
   require_range("--burst-duration", settings.burst_duration, 0s, settings.burst_period);
@@ -110,7 +113,7 @@ void add_load_options(CLI::App& command, BenchSettings& settings) {
       ->check(CLI::Range(0, 2000));
   command
       .add_option("--threads", settings.thread_count,
-                  "Load threads; default one for each of --cores, or rate/15000 and at most 4 up to 180000/s")
+                  "Load threads; default one for each of --cores, or rate/15000 and at most 4 up to 80000/s")
       ->check(CLI::Range(1, 64));
   command.add_option("--cores", settings.cores, "Cores that only the load threads use; they then poll")
       ->delimiter(',')
@@ -155,6 +158,14 @@ void add_workload_options(CLI::App& command, BenchSettings& settings) {
                   "Share of payments whose creditor is in another ledger")
       ->check(CLI::Range(0.0, 1.0))
       ->capture_default_str();
+  command
+      .add_option("--participants", settings.participant_count,
+                  "Settlement accounts; each payment also updates those of its debtor and its creditor")
+      ->check(CLI::Range(0, 1'000'000));
+  command
+      .add_option("--overdraft-share", settings.overdraft_share,
+                  "Share of payments that fail a CHECK on the debtor's balance; adds that CHECK to accounts")
+      ->check(CLI::Range(0.0, 1.0));
   add_choice_option(
       command, "--key", settings.key_kind,
       "Primary key of payments; bigint and composite increase per connection, increasing globally",

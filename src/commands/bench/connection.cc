@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "commands/bench/payment.h"
+#include "common/tls/tls_context.h"
 
 namespace redoguard::bench {
 namespace {
@@ -80,7 +81,7 @@ void use_private_openssl_context() {
   static auto* const contexts = new std::vector<OSSL_LIB_CTX*>();
   static std::mutex mutex;
   const std::scoped_lock lock(mutex);
-  OSSL_LIB_CTX_set0_default(contexts->emplace_back(OSSL_LIB_CTX_new()));
+  OSSL_LIB_CTX_set0_default(contexts->emplace_back(create_tls_library()));
 }
 
 QueryOutcome<Connection> open_connection(const Endpoint& endpoint, Duration timeout,

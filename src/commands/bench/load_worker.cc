@@ -158,6 +158,8 @@ Transaction LoadWorker::create_transaction(SessionSlot& slot, TimePoint schedule
     payment.payment_id = add_ledger_index(
         payment.payment_id, account_selector_.get_ledger_index(payment.debtor_id), settings_.ledger_count);
     payment.amount = 1 + static_cast<uint32_t>(random_.generate_below(kMaxAmount));
+    if (settings_.overdraft_share > 0 && random_.generate_fraction() < settings_.overdraft_share)
+      payment.amount = kOverdraftMarker;
     payment.generation = static_cast<uint16_t>(generation);
   }
   payment.scheduled_time_ns = scheduled_time.time_since_epoch().count();
@@ -183,7 +185,9 @@ void LoadWorker::start_attempt(SessionSlot& slot, Transaction transaction) {
 void LoadWorker::handle_reply(SessionSlot& slot, const PaymentSession::Reply& reply) {
   std::optional<Transaction> transaction = std::exchange(slot.transaction, std::nullopt);
   std::optional<ErrorClass> error_class;
-  if (reply.error && (transaction || !reply.error->sqlstate.empty())) {
+  const bool is_rejected =
+      reply.error && reply.error->sqlstate == "23514" && transaction && transaction->payment.is_overdraft();
+  if (reply.error && !is_rejected && (transaction || !reply.error->sqlstate.empty())) {
     error_class = classify_error(reply.error->sqlstate);
     ErrorSummary& summary = result_.errors[reply.error->sqlstate];
     if (summary.count++ == 0) summary.first_message = reply.error->message;
@@ -212,7 +216,10 @@ void LoadWorker::handle_reply(SessionSlot& slot, const PaymentSession::Reply& re
     if (!reply.is_lookup_correct) ++result_.wrong_lookup_count;
   } else if (error_class) {
     handle_payment_error(*transaction, *error_class, now);
+  } else if (is_rejected) {
+    finish_payment(*transaction, Outcome::kRefused);
   } else {
+    if (payment.is_overdraft()) ++result_.unexpected_error_count;
     finish_payment(*transaction, Outcome::kAcknowledged);
   }
 }
@@ -239,7 +246,7 @@ void LoadWorker::finish_payment(Transaction& transaction, Outcome outcome) {
   result_.payments[finished_payment_count_++] = payment;
   result_.max_attempt_count = std::max(result_.max_attempt_count, transaction.attempt_count);
   if (!payment.is_committed()) {
-    ++progress_.failed_count;
+    if (!payment.is_rejected()) ++progress_.failed_count;
     return;
   }
   ++progress_.committed_count;

@@ -9,7 +9,7 @@
 namespace redoguard::bench {
 namespace {
 
-constexpr Duration kPollInterval = 5ms;
+constexpr Duration kMachinePollInterval = 5ms;
 // Covers loading the accounts, and the verification.
 constexpr Duration kMessageTimeout = 10min;
 constexpr size_t kMaxPartSize = kMebibyte;
@@ -23,10 +23,10 @@ struct RunAnnouncement {
 std::string describe_workload(const BenchSettings& settings) {
   return fmt::format(
       "machines={} endpoints={} rate={} warmup={}ms duration={}ms accounts={} ledgers={} key={} "
-      "message_size={}",
+      "message_size={} participants={}",
       settings.machine_count, settings.endpoints.size(), settings.rate * settings.machine_count,
       settings.warmup / 1ms, settings.duration / 1ms, settings.account_count, settings.ledger_count,
-      static_cast<int>(settings.key_kind), settings.message_size);
+      static_cast<int>(settings.key_kind), settings.message_size, settings.participant_count);
 }
 
 // The fields that Encoder supports.
@@ -106,7 +106,7 @@ Result<Bytes> MachineGroup::wait_for_message(uint32_t machine_number, MessageKin
     Result<std::optional<Bytes>> message = find_message(machine_number, kind);
     if (!message) return tl::unexpected(message.error());
     if (std::optional<Bytes>& content = *message) return std::move(*content);
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(kMachinePollInterval);
   }
   return make_error(ErrorCode::kTimeout, "--machine {} has not answered within {} s", machine_number,
                     kMessageTimeout / 1s);
@@ -128,7 +128,7 @@ Result<> MachineGroup::announce_run(uint64_t run_id) {
 Result<Bytes> MachineGroup::wait_for_announcement() {
   int64_t heartbeat_number = 0;
   for (const TimePoint deadline = Clock::now() + kMessageTimeout; Clock::now() < deadline;) {
-    std::this_thread::sleep_for(10 * kPollInterval);
+    std::this_thread::sleep_for(10 * kMachinePollInterval);
     Result<std::optional<Bytes>> announcement =
         session_.execute("SELECT run_id, heartbeat_number FROM bench_runs ORDER BY run_id DESC LIMIT 1")
             .and_then([&](const QueryResult& rows) -> Result<std::optional<Bytes>> {

@@ -16,6 +16,11 @@ enum class Outcome : uint8_t {
   kUnknown = 4,       // Unresolved when the run ended.
 };
 
+// In place of PaymentRecord::amount.
+inline constexpr uint32_t kOverdraftMarker = UINT32_MAX;
+// No sum of ordinary payments reaches it.
+inline constexpr int64_t kOverdraftLimit = 100'000'000'000'000;
+
 // What the client knows about one payment. The file of `--record` is an array of these.
 struct PaymentRecord {
   uint64_t payment_id = 0;
@@ -24,11 +29,15 @@ struct PaymentRecord {
   uint32_t latency_us = 0;        // From the scheduled time to the last answer, rounded up.
   uint32_t debtor_id = 0;
   uint32_t creditor_id = 0;
-  uint32_t amount = 0;
+  uint32_t amount = 0;      // 0 for an overdraft.
   uint16_t generation = 0;  // The number of table rotations before the payment.
   uint8_t endpoint_index = 0;
   Outcome outcome = Outcome::kUnknown;
 
+  [[nodiscard]] bool is_overdraft() const { return amount == kOverdraftMarker; }
+  [[nodiscard]] int64_t get_sent_amount() const { return is_overdraft() ? 10 * kOverdraftLimit : amount; }
+  // The server must refuse an overdraft, so that is no failure.
+  [[nodiscard]] bool is_rejected() const { return outcome == Outcome::kRefused && is_overdraft(); }
   [[nodiscard]] bool is_committed() const {
     return outcome == Outcome::kAcknowledged || outcome == Outcome::kDuplicate;
   }

@@ -114,7 +114,8 @@ void PaymentSession::send_writes() {
   auto& parameters = context_.parameters;
   state.tables.format_key(payment_.payment_id, parameters.data());
   size_t parameter_count = state.tables.get_key_column_count();
-  for (const uint32_t value : {payment_.debtor_id, payment_.creditor_id, payment_.amount}) {
+  const int64_t amount = payment_.get_sent_amount();
+  for (const int64_t value : {int64_t{payment_.debtor_id}, int64_t{payment_.creditor_id}, amount}) {
     parameters[parameter_count++] = fmt::format_int(value).c_str();
   }
   std::string& message = parameters[parameter_count++];
@@ -124,8 +125,7 @@ void PaymentSession::send_writes() {
 
   // Accounts are updated in key order so that a lock-based server does not deadlock.
   const auto [low_id, high_id] = std::minmax(payment_.debtor_id, payment_.creditor_id);
-  const int64_t low_delta =
-      low_id == payment_.debtor_id ? -int64_t{payment_.amount} : int64_t{payment_.amount};
+  const int64_t low_delta = low_id == payment_.debtor_id ? -amount : amount;
   int64_t low_value = low_delta;
   int64_t high_value = -low_delta;
   if (state.settings.style == TransactionStyle::kInteractive) {
@@ -134,6 +134,12 @@ void PaymentSession::send_writes() {
   }
   add_account_statement(kUpdate, low_id, low_value);
   add_account_statement(kUpdate, high_id, high_value);
+  if (const BenchSettings& settings = state.settings; settings.participant_count > 0) {
+    std::array changes{std::pair(settings.get_settlement_account_id(payment_.debtor_id), -amount),
+                       std::pair(settings.get_settlement_account_id(payment_.creditor_id), amount)};
+    std::ranges::sort(changes);
+    for (const auto& [account_id, delta] : changes) add_account_statement(kUpdate, account_id, delta);
+  }
   add_statement(kCommit, 0);
   finish_request();
 }

@@ -97,7 +97,7 @@ Report build_time_series(const RunMeasurements& measurements) {
     const size_t index = (payment.get_finish_time() - measurements.start_time) / kSeriesInterval;
     if (index >= intervals.size()) continue;
     if (payment.is_committed()) intervals[index].latencies_us.push_back(payment.latency_us);
-    if (payment.outcome == Outcome::kRefused) ++intervals[index].refused_count;
+    if (payment.outcome == Outcome::kRefused && !payment.is_rejected()) ++intervals[index].refused_count;
   }
   Report series = Report::array();
   for (Interval& interval : intervals) {
@@ -152,9 +152,10 @@ Report build_report(const BenchSettings& settings, const RunMeasurements& measur
   CommitStatistics overall(measured_start_time, measurements.end_time);
   std::vector<CommitStatistics> by_endpoint(settings.endpoints.size(), overall);
   std::map<Outcome, uint64_t> outcome_counts;
+  uint64_t rejected_count = 0;
   std::vector<uint32_t> send_delays_us;
   for (const PaymentRecord& payment : load.payments) {
-    ++outcome_counts[payment.outcome];
+    ++(payment.is_rejected() ? rejected_count : outcome_counts[payment.outcome]);
     if (!payment.is_committed()) continue;
     if (payment.get_scheduled_time() >= measured_start_time) send_delays_us.push_back(payment.send_delay_us);
     overall.add_payment(payment);
@@ -178,6 +179,7 @@ Report build_report(const BenchSettings& settings, const RunMeasurements& measur
   report["payments"] = {{"acknowledged", outcome_counts[Outcome::kAcknowledged]},
                         {"resolved_as_duplicate", outcome_counts[Outcome::kDuplicate]},
                         {"refused", outcome_counts[Outcome::kRefused]},
+                        {"rejected_overdrafts", rejected_count},
                         {"unknown", outcome_counts[Outcome::kUnknown]},
                         {"dropped", load.dropped_count},
                         {"retries", load.retry_count},

@@ -54,14 +54,21 @@ Result<> prepare_tables(const BenchSettings& settings) {
     definitions.push_back(tables.make_definition(table_index));
   }
   if (auto result = create_tables(settings, definitions); !result) return result;
+  if (settings.overdraft_share > 0) {
+    PrimarySession session(settings, 0);
+    const auto result = session.execute(
+        fmt::format("ALTER TABLE accounts ADD CONSTRAINT accounts_overdraft_limit CHECK (balance > {})",
+                    -kOverdraftLimit));
+    if (!result && session.get_last_sqlstate() != "42710") return tl::unexpected(result.error());
+  }
 
-  const std::vector<AccountRange> ranges = split_accounts(settings.account_count);
+  const std::vector<AccountRange> ranges = split_accounts(settings.get_total_account_count());
   std::atomic<size_t> finished_count = 0;
   const auto load_range = [&](PrimarySession& loader, size_t index) {
     return load_accounts(loader, ranges[index]).map([&](uint64_t added_count) {
       const size_t range_count = ++finished_count;
       if (added_count > 0 && range_count * 10 / ranges.size() != (range_count - 1) * 10 / ranges.size()) {
-        fmt::print(stderr, "loading {} accounts: {}%\n", settings.account_count,
+        fmt::print(stderr, "loading {} accounts: {}%\n", settings.get_total_account_count(),
                    range_count * 100 / ranges.size());
       }
     });
@@ -86,8 +93,8 @@ Result<uint64_t> register_run(const BenchSettings& settings) {
 }
 
 Result<std::vector<int64_t>> read_balances(const BenchSettings& settings) {
-  std::vector<int64_t> balances(uint64_t{settings.account_count} + 1);
-  const std::vector<AccountRange> ranges = split_accounts(settings.account_count);
+  std::vector<int64_t> balances(uint64_t{settings.get_total_account_count()} + 1);
+  const std::vector<AccountRange> ranges = split_accounts(settings.get_total_account_count());
   const auto read_range = [&](PrimarySession& session, size_t index) -> Result<> {
     const auto [first_id, last_id] = ranges[index];
     auto rows = session.execute(fmt::format(

@@ -34,6 +34,8 @@ struct BenchSettings {
   Duration hot_set_period{};
   uint32_t ledger_count = 1;
   double cross_ledger_share = 0.05;
+  uint32_t participant_count = 0;
+  double overdraft_share = 0;
   KeyKind key_kind = KeyKind::kBigint;
   uint32_t message_size = 4000;
   TransactionStyle style = TransactionStyle::kPipeline;
@@ -53,6 +55,12 @@ struct BenchSettings {
   std::string record_path;
 
   [[nodiscard]] bool is_first_machine() const { return machine_number == 1; }
+  // The settlement accounts of the participants follow the other accounts.
+  [[nodiscard]] uint32_t get_total_account_count() const { return account_count + participant_count; }
+  // Of the participant that holds `account_id`. Requires participants.
+  [[nodiscard]] uint32_t get_settlement_account_id(uint32_t account_id) const {
+    return account_count + 1 + account_id % participant_count;
+  }
 };
 
 }  // namespace redoguard::bench

@@ -113,6 +113,9 @@ void RecordComparison::add_violation(uint64_t& counter, std::string example) {
 void RecordComparison::transfer_amount(const PaymentRecord& record) {
   expected_balances_[record.debtor_id] -= record.amount;
   expected_balances_[record.creditor_id] += record.amount;
+  if (settings_.participant_count == 0) return;
+  expected_balances_[settings_.get_settlement_account_id(record.debtor_id)] -= record.amount;
+  expected_balances_[settings_.get_settlement_account_id(record.creditor_id)] += record.amount;
 }
 
 void RecordComparison::compare_payment(const PaymentRecord& record, const PaymentRecord* row) {
@@ -171,7 +174,7 @@ Verification RecordComparison::compare_balances(const std::vector<int64_t>& actu
 
 Result<Verification> verify_run(const RunState& state, PaymentRecords& payments,
                                 std::vector<int64_t> initial_balances) {
-  RecordComparison comparison(std::move(initial_balances));
+  RecordComparison comparison(std::move(initial_balances), state.settings);
   const uint32_t first_generation = state.first_retained_generation;
   const auto retained_begin =
       std::partition(payments.begin(), payments.end(),

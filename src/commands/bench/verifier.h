@@ -26,7 +26,8 @@ struct Verification {
 // Compares the client's record with rows. `balances` starts as the balances before the run, by account_id.
 class RecordComparison {
  public:
-  explicit RecordComparison(std::vector<int64_t> balances) : expected_balances_(std::move(balances)) {}
+  explicit RecordComparison(std::vector<int64_t> balances, BenchSettings settings = {})
+      : settings_(std::move(settings)), expected_balances_(std::move(balances)) {}
 
   // `row` is the stored payment with the payment_id of `record`, or nullptr.
   void compare_payment(const PaymentRecord& record, const PaymentRecord* row);
@@ -40,6 +41,7 @@ class RecordComparison {
   void add_violation(uint64_t& counter, std::string example);
   void transfer_amount(const PaymentRecord& record);
 
+  BenchSettings settings_;
   std::vector<int64_t> expected_balances_;
   Verification verification_;
 };

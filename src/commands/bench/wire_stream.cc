@@ -7,7 +7,6 @@
 namespace redoguard::bench {
 namespace {
 
-// At least the size of a TLS record, so that OpenSSL keeps no decrypted bytes that epoll cannot see.
 constexpr size_t kReadSize = 16 << 10;
 
 }  // namespace
@@ -15,7 +14,10 @@ constexpr size_t kReadSize = 16 << 10;
 WireStream::WireStream(Connection connection)
     : connection_(std::move(connection)),
       tls_(static_cast<SSL*>(PQsslStruct(connection_.get(), "OpenSSL"))),
-      socket_(PQsocket(connection_.get())) {}
+      socket_(PQsocket(connection_.get())) {
+  // Otherwise each record takes one system call for its header and one for its body.
+  if (tls_ != nullptr) SSL_set_read_ahead(tls_, 1);
+}
 
 void WireStream::send_bytes(std::string_view bytes) {
   if (unsent_output_.empty()) bytes.remove_prefix(write_socket(bytes));
@@ -27,11 +29,18 @@ void WireStream::flush_output() {
 }
 
 std::string_view WireStream::receive_bytes(std::string& buffer) {
-  const size_t kept_size = kept_input_.size();
-  if (buffer.size() < kept_size + kReadSize) buffer.resize(kept_size + kReadSize);
-  kept_input_.copy(buffer.data(), kept_size);
+  size_t size = kept_input_.size();
+  if (buffer.size() < size) buffer.resize(size);
+  kept_input_.copy(buffer.data(), size);
   kept_input_.clear();
-  return {buffer.data(), kept_size + read_socket(std::span(buffer).subspan(kept_size))};
+  size_t read_size = 0;
+  // epoll does not see the records that OpenSSL has read ahead.
+  do {
+    if (buffer.size() < size + kReadSize) buffer.resize(size + kReadSize);
+    read_size = read_socket(std::span(buffer).subspan(size));
+    size += read_size;
+  } while (read_size != 0 && tls_ != nullptr && SSL_has_pending(tls_) == 1);
+  return {buffer.data(), size};
 }
 
 void WireStream::fail_stream() {

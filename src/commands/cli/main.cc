@@ -47,6 +47,7 @@ int main(int argument_count, char** arguments) {
   register_tools_commands(app, backup::dump_archived_redo);
   register_bench_commands(app);
   register_dev_commands(app);
+  require_local_paths(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {

@@ -10,20 +10,28 @@
 #include <utility>
 
 #include "common/base/bytes.h"
+#include "common/base/serialization.h"
 #include "platform/config/units.h"
 
 namespace redoguard {
 namespace {
 
-constexpr std::array<const char*, 3> kSites = {"a", "b", "c"};
 // The last byte of a site's proxy addresses; an instance uses its identifier.
 constexpr uint32_t kSiteSourceNumber = 100;
 constexpr uint32_t kPeerTargetNumber = 200;
 
+std::vector<std::string> list_sites(const ClusterLayout& layout) {
+  std::vector<std::string> names{"a", "b", "c"};
+  if (layout.has_site_d) names.emplace_back("d");
+  return names;
+}
+
+bool is_in_city(const std::string& location) { return location == "a" || location == "b" || location == "d"; }
+
 // Sites and witnesses.
 std::vector<std::string> list_locations(const ClusterLayout& layout) {
-  std::vector<std::string> names(kSites.begin(), kSites.end());
-  for (uint32_t number = 1; number <= layout.witness_count; ++number)
+  std::vector<std::string> names = list_sites(layout);
+  for (uint32_t number = 1; number <= layout.witness_count + (layout.has_site_d ? 1 : 0); ++number)
     names.push_back(fmt::format("w{}", number));
   return names;
 }
@@ -34,7 +42,7 @@ std::string format_proxy_host(size_t location_index, uint32_t number) {
 }
 
 uint32_t get_instance_count(const ClusterLayout& layout, size_t site_index) {
-  return site_index < 2 ? layout.instance_count : 1;
+  return is_in_city(list_sites(layout)[site_index]) ? layout.instance_count : 1;
 }
 
 std::string format_settings(const ClusterLayout& layout, const MachineSize& machine) {
@@ -68,13 +76,13 @@ std::string format_routes(const ClusterLayout& layout) {
   const auto append_route = [&](const std::string& from, const std::string& to, const std::string& host) {
     text += fmt::format("  {{ from = \"{}\", to = \"{}\", host = \"{}\" }},\n", from, to, host);
   };
-  for (size_t index = 0; index < kSites.size(); ++index) {
+  for (size_t index = 0; index < list_sites(layout).size(); ++index) {
     for (const std::string& target : locations) {
-      const bool is_local = target == kSites[index];
-      if (!is_local) append_route(kSites[index], target, format_proxy_host(index, kSiteSourceNumber));
+      const bool is_local = target == locations[index];
+      if (!is_local) append_route(locations[index], target, format_proxy_host(index, kSiteSourceNumber));
       if (is_local && !layout.proxies_local_links) continue;
       for (uint32_t instance = 1; instance <= get_instance_count(layout, index); ++instance) {
-        append_route(fmt::format("{}.{}", kSites[index], instance), target,
+        append_route(fmt::format("{}.{}", locations[index], instance), target,
                      format_proxy_host(index, instance));
       }
     }
@@ -88,6 +96,11 @@ void ClusterLayout::change_setting(const std::string& key, const std::string& va
   std::erase_if(settings, [&](const auto& setting) { return setting[0] == key; });
   settings.push_back({key, value});
   std::ranges::sort(settings);
+}
+
+Result<ClusterLayout> decode_cluster_layout(const std::string& encoded) {
+  Result<ClusterLayout> layout = decode_value<ClusterLayout>(encoded);
+  return layout ? layout : decode_value<ClusterLayout>(encoded + encode_value(false));
 }
 
 MachineSize measure_machine() {
@@ -112,7 +125,7 @@ Result<std::string> format_config_file(const ClusterLayout& layout, const Machin
   const std::vector<std::string> locations = list_locations(layout);
   for (size_t index = 0; index < locations.size(); ++index) {
     const std::string& name = locations[index];
-    if (index < kSites.size()) {
+    if (index < list_sites(layout).size()) {
       text += fmt::format("\n[sites.{}]\ninstances = [\n", name);
       const uint32_t count = get_instance_count(layout, index);
       const uint32_t first_port = allocate_ports(3 * count);
@@ -126,8 +139,8 @@ Result<std::string> format_config_file(const ClusterLayout& layout, const Machin
           "]\nstorage = {{ host = \"127.0.0.1\", port = {}, data_directory = \"{}.storage\"{} }}\n",
           allocate_ports(1), name, format_dedicated_cores(core_plan, name + ".storage"));
     }
-    text += index < kSites.size() ? fmt::format("\n[sites.{}.etcd]\n", name)
-                                  : fmt::format("\n[witnesses.{}]\n", name);
+    text += index < list_sites(layout).size() ? fmt::format("\n[sites.{}.etcd]\n", name)
+                                              : fmt::format("\n[witnesses.{}]\n", name);
     const uint32_t port = allocate_ports(2);
     text += fmt::format(
         "host = \"127.0.0.1\"\npeer_host = \"{}\"\nclient_port = {}\npeer_port = {}\ndata_directory = "
@@ -147,8 +160,9 @@ LinkTable make_link_table(const ClusterLayout& layout) {
   for (size_t from = 0; from < locations.size(); ++from) {
     for (size_t to = 0; to < locations.size(); ++to) {
       if (from == to) continue;
-      const Duration round_trip =
-          from < 2 && to < 2 ? layout.synchronous_round_trip : layout.asynchronous_round_trip;
+      const Duration round_trip = is_in_city(locations[from]) && is_in_city(locations[to])
+                                      ? layout.synchronous_round_trip
+                                      : layout.asynchronous_round_trip;
       table.defaults.push_back({locations[from], locations[to], true, {.delay = round_trip / 2}});
     }
   }

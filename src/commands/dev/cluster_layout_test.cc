@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "common/base/serialization.h"
 #include "platform/config/config.h"
 
 namespace redoguard {
@@ -19,6 +20,21 @@ TEST(ClusterLayoutTest, RoutesOnlyCrossSiteTrafficThroughTheProxy) {
   EXPECT_EQ(config.find_endpoint({"a"}, source)->host, "127.0.0.1");
   EXPECT_EQ(config.find_endpoint({"b"}, source)->host, "127.77.1.4");
   EXPECT_EQ(make_config({.proxies_local_links = true}).find_endpoint({"a"}, source)->host, "127.77.1.4");
+}
+
+TEST(ClusterLayoutTest, SiteDHasTheInstancesOfTheCityAndAFifthEtcdMember) {
+  const Config config = make_config({.has_site_d = true});
+  EXPECT_EQ(config.sites.back().instances.size(), 4);
+  EXPECT_EQ(config.etcd_members.size(), 5);
+  EXPECT_EQ(make_link_table({.has_site_d = true}).get_condition("d.1", "a.1").delay, 1ms);
+}
+
+TEST(ClusterLayoutTest, ReadsALayoutWithoutSiteD) {
+  Bytes encoded = encode_value(ClusterLayout{.base_port = 2000, .has_site_d = true});
+  EXPECT_TRUE(decode_cluster_layout(encoded).value().has_site_d);
+  encoded.pop_back();
+  EXPECT_EQ(decode_cluster_layout(encoded).value().base_port, 2000);
+  EXPECT_FALSE(decode_cluster_layout(encoded).value().has_site_d);
 }
 
 TEST(ClusterLayoutTest, UsesConsecutivePorts) {

@@ -23,12 +23,13 @@ constexpr const char* kReadProbe = "SELECT current_scn()";  // Needs a snapshot.
 Result<> check_unchanged(const ClusterDirectory& files, const ClusterLayout& stored,
                          const ClusterLayout& layout) {
   if (encode_value(stored) == encode_value(layout)) return {};
-  if (std::tie(stored.base_port, stored.instance_count, stored.witness_count) !=
-      std::tie(layout.base_port, layout.instance_count, layout.witness_count)) {
+  if (std::tie(stored.base_port, stored.instance_count, stored.witness_count, stored.has_site_d) !=
+      std::tie(layout.base_port, layout.instance_count, layout.witness_count, layout.has_site_d)) {
     return make_error(ErrorCode::kConflict,
-                      "the cluster in {} has --base-port {} --instances {} --witnesses {}, which cannot "
+                      "the cluster in {} has --base-port {} --instances {} --witnesses {}{}, which cannot "
                       "change; use another directory",
-                      files.root.string(), stored.base_port, stored.instance_count, stored.witness_count);
+                      files.root.string(), stored.base_port, stored.instance_count, stored.witness_count,
+                      stored.has_site_d ? " --site-d full" : "");
   }
   return DevCluster::open_cluster(files.root).and_then([](const DevCluster& cluster) -> Result<> {
     for (const ClusterProcess* entry : cluster.list_processes()) {
@@ -55,7 +56,7 @@ Result<CorePlan> make_core_plan(const ClusterDirectory& files, const ClusterLayo
 
 Result<> write_cluster_files(const ClusterDirectory& files,
                              const std::function<void(ClusterLayout&)>& change_layout) {
-  const auto stored_layout = load_state_file<ClusterLayout>(files.layout_file);
+  const auto stored_layout = read_small_file(files.layout_file).and_then(decode_cluster_layout);
   ClusterLayout layout = stored_layout.value_or(ClusterLayout{});
   change_layout(layout);
   if (stored_layout) {
@@ -70,7 +71,9 @@ Result<> write_cluster_files(const ClusterDirectory& files,
       [&](const CorePlan& plan) { return format_config_file(layout, measure_machine(), plan); });
   if (!text) return tl::unexpected(text.error());
   return parse_config(*text, files.config_file)
-      .and_then([&](const Config&) { return create_private_directory(files.log_directory); })
+      // A new cluster belongs to the caller, whoever owns its parent directory.
+      .map([&](const Config&) { std::filesystem::create_directories(files.root); })
+      .and_then([&] { return create_private_directory(files.log_directory); })
       .and_then([&] { return create_private_directory(files.state_directory); })
       .and_then([&] { return write_private_file(files.core_plan_file, encode_value(*core_plan)); })
       .and_then([&] { return write_private_file(files.layout_file, encode_value(layout)); })
@@ -83,7 +86,7 @@ Result<> prepare_processes(const DevCluster& cluster) {
   if (auto etcd_program = find_etcd_program(); !etcd_program) return tl::unexpected(etcd_program.error());
   // A new proxy starts with the default links.
   if (!DevCluster::check_running(cluster.find_processes("proxy").value())) {
-    const auto layout = load_state_file<ClusterLayout>(files.layout_file);
+    const auto layout = read_small_file(files.layout_file).and_then(decode_cluster_layout);
     if (!layout) return tl::unexpected(layout.error());
     store_state_file(files.links_file, encode_value(make_link_table(*layout)));
   }
@@ -116,7 +119,7 @@ Result<> execute_sql(const DevCluster& cluster, const InstanceConfig& instance, 
 
 // The site serves nothing until the operator runs `rejoin` or `seed`.
 bool needs_repair(const SiteReport& report, const SiteStatus& status) {
-  return report.role == "deposed" || report.needs_seed || !status.storage.damage.empty();
+  return report.role == "deposed" || report.needs_seed || !status.storage.corruptions.is_empty();
 }
 
 Result<> probe_site(const DevCluster& cluster, const ClusterState& state, const SiteReport& report) {
@@ -130,7 +133,7 @@ Result<> probe_site(const DevCluster& cluster, const ClusterState& state, const 
                       fmt::join(report.reasons, "; "));
   }
   // A damaged primary is ready for the operator's switchover, even if it cannot read its catalog.
-  const bool must_commit = is_primary && status->storage.damage.empty();
+  const bool must_commit = is_primary && status->storage.corruptions.is_empty();
   for (const InstanceConfig& instance : cluster.get_config().find_site(report.name).value()->instances) {
     if (auto result = execute_sql(cluster, instance, must_commit ? kCommitProbe : kReadProbe); !result)
       return result;
@@ -151,7 +154,7 @@ Result<> move_etcd_leader(ClusterSession<StatusCollector>& session) {
   if (!state.record || !state.has_store_majority)
     return make_error(ErrorCode::kUnavailable, "etcd has no majority or no configuration record");
   session.wait_for_result<bool>([&](StatusCollector& collector, const auto& callback) {
-    collector.get_store().prefer_leader_site(state.record->configuration.synchronous_site,
+    collector.get_store().prefer_leader_site(select_store_leader_site(*state.record),
                                              [callback] { callback(true); });
   });
   return {};
@@ -171,14 +174,16 @@ Result<> wait_until_ready(const DevCluster& cluster, Duration timeout) {
   if (!runtime) return tl::unexpected(runtime.error());
   ClusterSession<StatusCollector> session(std::move(*runtime), cluster.get_config(), kStatusTimeout);
   const bool is_new = !std::filesystem::exists(cluster.get_directory().ready_file);
+  Config initial_config = cluster.get_config();
+  if (initial_config.find_site("d")) initial_config.initial_synchronous_standby = "a,b,d";
   bool is_prepared = false;
   Result<> result;
   const auto is_settled = [&] {
     result = DevCluster::check_running(cluster.list_processes());
     if (!result) return true;
     if (!is_prepared) {
-      result = is_new ? initialize_cluster(cluster.get_config(), kInitializeAttemptTimeout)
-                      : move_etcd_leader(session);
+      result =
+          is_new ? initialize_cluster(initial_config, kInitializeAttemptTimeout) : move_etcd_leader(session);
     }
     is_prepared = result.has_value();
     if (result) result = probe_cluster(cluster, collect_status(session));

@@ -59,6 +59,7 @@ struct UpOptions {
     copy_option("--base-port", &ClusterLayout::base_port);
     copy_option("--instances", &ClusterLayout::instance_count);
     copy_option("--witnesses", &ClusterLayout::witness_count);
+    copy_option("--site-d", &ClusterLayout::has_site_d);
     copy_option("--sync-rtt", &ClusterLayout::synchronous_round_trip);
     copy_option("--async-rtt", &ClusterLayout::asynchronous_round_trip);
     copy_option("--proxy-local-links", &ClusterLayout::proxies_local_links);
@@ -107,6 +108,11 @@ void register_up_command(CLI::App& dev) {
   add_duration_option(command, "--sync-rtt", layout.synchronous_round_trip, "Round trip between a and b");
   add_duration_option(command, "--async-rtt", layout.asynchronous_round_trip, "Round trip to c");
   add_size_option(command, "--cache-size", options->cache_size, "Per instance; default 1/16 of the memory");
+  command
+      .add_option_function<std::string>(
+          "--site-d", [&layout](const std::string&) { layout.has_site_d = true; },
+          "Add site d in the city as a further synchronous standby, and a fifth etcd member")
+      ->check(CLI::IsMember({"full"}));
   command.add_flag("--proxy-local-links", layout.proxies_local_links,
                    "Let `dev link` also change links inside a site");
   command.add_flag("--share-cores", layout.shares_all_cores,
@@ -183,7 +189,7 @@ Result<> resolve_link_ends(const DevCluster& cluster, LinkRule& rule) {
     if (name->ends_with(".receiver")) *name = processes->front()->name;
   }
   const auto get_site = [](const std::string& name) { return name.substr(0, name.find('.')); };
-  const auto layout = load_state_file<ClusterLayout>(cluster.get_directory().layout_file);
+  const auto layout = read_small_file(cluster.get_directory().layout_file).and_then(decode_cluster_layout);
   if (layout && !layout->proxies_local_links && get_site(rule.from) == get_site(rule.to)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} and {} are in one site; that link needs `dev up --proxy-local-links`", rule.from,

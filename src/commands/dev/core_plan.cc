@@ -31,7 +31,8 @@ CorePlan plan_cores(const std::vector<uint32_t>& cores, const ThreadCounts& coun
   };
   std::vector<std::string> site_a_instances;
   for (uint32_t id = 1; id <= counts.instance_count; ++id) {
-    const std::vector<std::string> instances = {fmt::format("a.{}", id), fmt::format("b.{}", id)};
+    const std::vector<std::string> instances = {fmt::format("a.{}", id), fmt::format("b.{}", id),
+                                                fmt::format("d.{}", id)};
     site_a_instances.push_back(instances[0]);
     dedicate_core(instances, "writer");
     dedicate_core(instances, "log");

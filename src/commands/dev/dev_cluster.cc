@@ -1,7 +1,5 @@
 #include "commands/dev/dev_cluster.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -11,7 +9,8 @@
 #include "commands/dev/core_plan.h"
 #include "commands/etcd_launcher/etcd_member.h"
 #include "commands/etcd_launcher/exit_record.h"
-#include "common/fiber/owned_descriptor.h"
+#include "common/files/directory_lock.h"
+#include "common/files/file_owner.h"
 #include "common/protocol/storage_messages.h"
 #include "platform/config/volume.h"
 #include "platform/io/blocking_client.h"
@@ -77,6 +76,8 @@ Result<DevCluster> DevCluster::open_cluster(const std::filesystem::path& directo
     return make_error(ErrorCode::kNotFound, "{} holds no cluster; `redoguard dev up` creates one",
                       files.root.string());
   }
+  if (Result<> result = switch_to_directory_user(files.state_directory); !result)
+    return tl::unexpected(result.error());
   return load_config(files.config_file).map([&](Config config) {
     return DevCluster(files, std::move(config));
   });
@@ -213,10 +214,9 @@ Result<> DevCluster::check_running(const ProcessList& processes) {
 }
 
 Result<> DevCluster::change_links(const std::vector<LinkRule>& rules) const {
-  const OwnedDescriptor lock(::open(directory_.state_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (::flock(lock.get_number(), LOCK_EX) != 0) {
-    return make_error(ErrorCode::kIoError, "cannot lock {}", directory_.state_directory.string());
-  }
+  const Result<DirectoryLock> lock =
+      DirectoryLock::acquire_lock(directory_.state_directory, DirectoryLock::Mode::kWrite, Duration::max());
+  if (!lock) return tl::unexpected(lock.error());
   auto table = load_state_file<LinkTable>(directory_.links_file);
   if (!table) return tl::unexpected(table.error());
   for (const LinkRule& rule : rules) table->add_override(rule);

@@ -43,7 +43,8 @@ std::vector<ProxyRoute> list_routes(const DevCluster& cluster) {
       routes.push_back({{route.host, port}, {host, port}, target, [source](const auto&) { return source; }});
     };
     const EtcdMemberConfig& member = *config.find_etcd_member(route.to).value();
-    add_route(route.to + ".etcd", member.host, member.client_port);
+    for (const uint16_t port : {member.client_port, member.peer_port})
+      add_route(route.to + ".etcd", member.host, port);
     const auto site = config.find_site(route.to);
     if (!site) continue;
     add_route(route.to + ".storage", (*site)->storage.host, (*site)->storage.port);

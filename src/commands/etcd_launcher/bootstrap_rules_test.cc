@@ -65,7 +65,3 @@ TEST(BootstrapRulesTest, LateMemberStartsBesideARunningOneOnlyWithItsToken) {
 
 }  // namespace
 }  // namespace redoguard
-
-// libcpp-httplib is not instrumented, so ThreadSanitizer does not see the guards of its server's statics.
-// NOLINTNEXTLINE
-extern "C" const char* __tsan_default_suppressions() { return "race:httplib::ThreadPool::worker"; }

@@ -1,10 +1,7 @@
 #include "commands/etcd_launcher/etcd_member.h"
 
 #include <absl/strings/numbers.h>
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
-#include <unistd.h>
 
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
@@ -16,6 +13,7 @@
 #include "commands/etcd_launcher/launcher_server.h"
 #include "commands/etcd_launcher/member_client.h"
 #include "commands/etcd_launcher/member_files.h"
+#include "common/files/directory_lock.h"
 #include "platform/config/files.h"
 
 namespace redoguard {
@@ -43,19 +41,9 @@ Result<std::string> resolve_host(const std::string& host) {
   return results.begin()->endpoint().address().to_string();
 }
 
-// Returns the descriptor that holds the lock. It waits for a monitor process that is writing its exit record.
-Result<int> lock_data_directory(const EtcdMemberConfig& member) {
-  const int descriptor = ::open(member.data_directory.c_str(), O_RDONLY | O_DIRECTORY);
-  if (descriptor < 0) {
-    return make_error(ErrorCode::kIoError, "cannot open {}: {}", member.data_directory.string(),
-                      std::generic_category().message(errno));
-  }
-  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
-  for (; std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(5ms)) {
-    if (::flock(descriptor, LOCK_EX | LOCK_NB) == 0) return descriptor;
-  }
-  ::close(descriptor);
-  return make_error(ErrorCode::kConflict, "another process uses {}", member.data_directory.string());
+// Waits for a monitor process that is writing its exit record.
+Result<DirectoryLock> lock_data_directory(const EtcdMemberConfig& member) {
+  return DirectoryLock::acquire_lock(member.data_directory, DirectoryLock::Mode::kWrite, kLockTimeout);
 }
 
 // Each attempt decides from the cluster's state alone, so a lost response or a restart needs no handling.
@@ -275,8 +263,13 @@ Result<> run_etcd_member(const Config& config, const EtcdMemberConfig& member) {
   if (!address) return tl::unexpected(address.error());
   if (auto key = read_private_file(config.credentials.key); !key) return tl::unexpected(key.error());
   if (auto result = create_private_directory(member.data_directory); !result) return result;
+  if (auto result = switch_to_directory_user(member.data_directory); !result) return result;
+  // That user must be able to read the key too, before the launcher changes the membership.
+  if (auto key = read_small_file(config.credentials.key); !key) return tl::unexpected(key.error());
+  const Result<DirectoryLock> lock = lock_data_directory(member);
+  if (!lock) return tl::unexpected(lock.error());
   // etcd inherits the lock, so a second launcher cannot remove a running member.
-  if (auto lock = lock_data_directory(member); !lock) return tl::unexpected(lock.error());
+  lock->keep_across_exec();
   Result<Arguments> command = prepare_etcd_command(config, member, *address);
   if (!command) return tl::unexpected(command.error());
   const Result<Arguments> arguments = Launcher(config, member, *address).prepare_membership();
@@ -314,7 +307,7 @@ Result<> remove_etcd_member(const Config& config, const EtcdMemberConfig& member
 
 Result<> wait_for_etcd_exit(const EtcdMemberConfig& member) {
   if (!std::filesystem::exists(member.data_directory)) return {};
-  return lock_data_directory(member).map([](int descriptor) { ::close(descriptor); });
+  return lock_data_directory(member).map([](const DirectoryLock&) {});
 }
 
 }  // namespace redoguard

@@ -37,6 +37,29 @@ std::vector<char*> make_argument_pointers(std::vector<std::string>& command) {
   return pointers;
 }
 
+// etcd reads a variable for each of its flags, and ETCD_CONFIG_FILE replaces all flags, also those for TLS.
+// ETCD_UNSUPPORTED_ARCH sets no flag, and etcd 3.4 needs it on ARM.
+bool is_etcd_setting(std::string_view variable) {
+  return variable.starts_with("ETCD_") && !variable.starts_with("ETCD_UNSUPPORTED_ARCH=");
+}
+
+std::vector<char*> make_etcd_environment() {
+  std::vector<char*> variables;
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    if (!is_etcd_setting(*variable)) variables.push_back(*variable);
+  }
+  variables.push_back(nullptr);
+  return variables;
+}
+
+void log_ignored_variables() {
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    const std::string_view text = *variable;
+    if (is_etcd_setting(text))
+      spdlog::warn("etcd does not get the environment variable {}", text.substr(0, text.find('=')));
+  }
+}
+
 std::string read_until_closed(int descriptor) {
   std::string content;
   std::array<char, 4 * kKibibyte> buffer{};
@@ -58,8 +81,9 @@ Result<std::string> query_version(std::vector<std::string> command) {
   posix_spawn_file_actions_adddup2(&actions, pipe[1], STDOUT_FILENO);
   posix_spawn_file_actions_adddup2(&actions, pipe[1], STDERR_FILENO);
   pid_t pid = 0;
-  const int error_number = posix_spawn(&pid, command[0].c_str(), &actions, nullptr,
-                                       make_argument_pointers(command).data(), environ);
+  const int error_number =
+      posix_spawn(&pid, command[0].c_str(), &actions, nullptr, make_argument_pointers(command).data(),
+                  make_etcd_environment().data());
   posix_spawn_file_actions_destroy(&actions);
   ::close(pipe[1]);
   std::string output = read_until_closed(pipe[0]);
@@ -210,7 +234,8 @@ Result<> execute_etcd_command(const Config& config, const EtcdMemberConfig& memb
   ::setenv("GOMAXPROCS", std::to_string(std::clamp<size_t>(list_allowed_cores().size() / 4, 1, 4)).c_str(),
            0);
   ::setenv("GOGC", "400", 0);
-  ::execv(command[0].c_str(), make_argument_pointers(command).data());
+  log_ignored_variables();
+  ::execve(command[0].c_str(), make_argument_pointers(command).data(), make_etcd_environment().data());
   return make_execution_error(command[0], errno);
 }
 

@@ -34,3 +34,8 @@ TEST(EtcdLauncherServerTest, DelaysOnlyRaftStreams) {
 
 }  // namespace
 }  // namespace redoguard
+
+// libcpp-httplib is not instrumented, so ThreadSanitizer does not see the guard of the static set of methods
+// in Server::parse_request_line. Naming a frame of the worker threads would also hide races of the handlers.
+// NOLINTNEXTLINE
+extern "C" const char* __tsan_default_suppressions() { return "race_top:memcmp"; }

@@ -12,7 +12,7 @@ namespace {
 // The format is that of etcd's wal/decoder.go and wal/walpb/record.proto.
 enum RecordType : uint8_t { kMetadata = 1, kEntry = 2, kChecksum = 4, kSnapshot = 5 };
 constexpr uint64_t kRecordSizeMask = (uint64_t{1} << 56) - 1;
-constexpr size_t kFrameAlignment = 8;
+constexpr size_t kWalFrameAlignment = 8;
 
 // A protobuf message with at most one length-delimited field.
 struct ProtobufMessage {
@@ -78,7 +78,7 @@ void summarize_raft_log_file(ByteSpan content, RaftLogSummary& summary) {
     const uint64_t size = load_unaligned<uint64_t>(content.data()) & kRecordSizeMask;
     if (size == 0) return;  // The rest is preallocated space.
     content.remove_prefix(sizeof(uint64_t));
-    const uint64_t padded_size = round_up(size, kFrameAlignment);
+    const uint64_t padded_size = round_up(size, kWalFrameAlignment);
     summary.is_damaged = padded_size > content.size() || !summarize_record(content.substr(0, size), summary);
     if (!summary.is_damaged) content.remove_prefix(padded_size);
   }

@@ -6,11 +6,11 @@
 
 #include "commands/admin/initialize.h"
 #include "commands/etcd_launcher/etcd_member.h"
+#include "commands/server/credential_commands.h"
 #include "commands/server/instance_process.h"
 #include "commands/server/site_credentials.h"
 #include "commands/server/storage_process.h"
 #include "platform/config/host_check.h"
-#include "platform/io/credentials.h"
 #include "query/pgwire/users.h"
 
 namespace redoguard {
@@ -20,6 +20,7 @@ void register_init_command(CLI::App& app) {
   struct Options {
     bool is_credentials_only = false;
     Duration timeout = 60s;
+    StreamIndex stream_count = kMaxStreamCount;
   };
   auto options = std::make_shared<Options>();
   CLI::App& command = add_cluster_command(
@@ -36,12 +37,18 @@ void register_init_command(CLI::App& app) {
         if (options->is_credentials_only) return {};
         fmt::print("Waiting for the etcd members and the storage service of every site.\n");
         std::fflush(stdout);
-        return initialize_cluster(config, options->timeout).map([] {
+        return initialize_cluster(config, options->timeout, options->stream_count).map([] {
           fmt::print("The database is initialized.\n");
         });
       });
   command.add_flag("--credentials-only", options->is_credentials_only,
                    "Stop after the credentials, which the processes need in order to start");
+  command
+      .add_option("--threads", options->stream_count,
+                  "The number of redo threads, and so the most instances that a site can ever have; at least "
+                  "those of the largest site")
+      ->check(CLI::Range(StreamIndex{1}, kMaxStreamCount))
+      ->capture_default_str();
   add_duration_option(command, "--timeout", options->timeout, "How long to wait for etcd and storage");
 }
 
@@ -102,7 +109,8 @@ void register_process_commands(CLI::App& app) {
       ->excludes(bootstrap, removal);
 }
 
-Result<> add_user(const Config& config, const std::string& name, UserRole role, bool reads_password) {
+Result<> add_user(const Config& config, const std::string& name, std::optional<UserRole> role,
+                  bool reads_password) {
   std::string password = reads_password ? "" : generate_password();
   if (reads_password) std::getline(std::cin, password);
   if (password.ends_with('\r')) password.pop_back();
@@ -114,32 +122,56 @@ Result<> add_user(const Config& config, const std::string& name, UserRole role, 
   });
 }
 
+Result<> print_role_statements(const Config& config, const std::vector<std::string>& names) {
+  const Result<std::vector<User>> users = load_users(config.credentials.users);
+  if (!users) return tl::unexpected(users.error());
+  std::string statements;
+  for (const std::string& name : names) {
+    const auto user = std::ranges::find(*users, name, &User::name);
+    if (user == users->end())
+      return make_error(ErrorCode::kNotFound, R"(user "{}" is not in users_file={})", name,
+                        config.credentials.users.string());
+    statements += format_role_statement(*user);
+  }
+  fmt::print("{}", statements);
+  return {};
+}
+
 void register_user_commands(CLI::App& app) {
   struct Options {
     std::string name;
-    UserRole role = UserRole::kReadWrite;
+    std::vector<std::string> names;
+    std::optional<UserRole> role;
     bool reads_password = false;
   };
   auto options = std::make_shared<Options>();
   CLI::App& user = *app.add_subcommand("user", "Edit the users file; copy it to every machine afterwards")
                         ->require_subcommand(1);
   CLI::App& add = add_cluster_command(
-      user, "add", "Add a user, or replace its role and password", [options](const Config& config) {
+      user, "add", "Add a user, or replace its password; its role changes only if one is given",
+      [options](const Config& config) {
         return add_user(config, options->name, options->role, options->reads_password);
       });
   add.add_option("NAME", options->name)->required();
-  CLI::Option* read_only = add.add_flag_callback(
-      "--read-only", [options] { options->role = UserRole::kReadOnly; }, "Refuse the user's writes");
-  add.add_flag_callback(
-         "--rows-only", [options] { options->role = UserRole::kRowsOnly; },
-         "Let the user write rows, but refuse schema changes and TRUNCATE")
-      ->excludes(read_only);
+  CLI::App& roles = *add.add_option_group("Role")->require_option(0, 1);
+  const auto add_role_flag = [&](UserRole role, const std::string& description) {
+    roles.add_flag_callback(
+        fmt::format("--{}", format_user_role(role)), [options, role] { options->role = role; }, description);
+  };
+  add_role_flag(UserRole::kReadOnly, "Refuse the user's writes");
+  add_role_flag(UserRole::kRowsOnly, "Let the user write rows, but refuse schema changes and TRUNCATE");
+  add_role_flag(UserRole::kReadWrite, "Allow every statement; the default for a new user");
   add.add_flag("--password-stdin", options->reads_password,
                "Read the password from standard input instead of generating one");
   add_cluster_command(
       user, "remove", "Remove a user",
       [options](const Config& config) { return remove_user(config.credentials.users, options->name); })
       .add_option("NAME", options->name)
+      ->required();
+  add_cluster_command(
+      user, "migrate", "Print the SQL that creates these users as roles of the database",
+      [options](const Config& config) { return print_role_statements(config, options->names); })
+      .add_option("NAME", options->names)
       ->required();
   add_cluster_command(user, "list", "List the users and their roles", [](const Config& config) {
     return load_users(config.credentials.users).map([](const std::vector<User>& users) {
@@ -176,8 +208,7 @@ void register_server_commands(CLI::App& app) {
   register_user_commands(app);
   add_cluster_command(app, "check-config", "Validate the configuration file and list its processes",
                       print_config);
-  add_cluster_command(app, "renew-certificate", "Sign a new node.crt for the configured hosts; needs ca.key",
-                      renew_certificate);
+  register_credential_commands(app);
 }
 
 }  // namespace redoguard

@@ -1,6 +1,7 @@
 #include "commands/server/http_server.h"
 
 #include "commands/server/metrics.h"
+#include "common/base/wall_time.h"
 
 namespace redoguard {
 
@@ -38,7 +39,8 @@ InstanceHealth HttpServer::get_health() const {
   const bool is_available = instance_.probe_snapshot_reader() && !is_draining_;
   InstanceHealth health{is_available ? instance_.get_access().mode : AccessMode::kUnavailable};
   if (const auto commit_point = instance_.get_snapshot_source().get_commit_point()) {
-    health.commit_point_age = std::max<Duration>(std::chrono::system_clock::now() - commit_point->time, 0ns);
+    health.commit_point_age =
+        get_age(commit_point->time, std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now()));
   }
   return health;
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/operator/status_collector.h"
-#include "query/sql/execution_context.h"
+#include "query/sql/functions/execution_context.h"
 
 namespace redoguard {
 

@@ -3,6 +3,10 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include <nlohmann/json.hpp>
+
+#include "cluster/control/maintenance_rules.h"
+
 namespace redoguard {
 namespace {
 
@@ -73,6 +77,8 @@ void add_session_metrics(MetricSet& metrics, const PgwireServer::Statistics& ses
     metrics.add_sample("transactions_total", "Commit requests of this instance's clients.", count,
                        {{"outcome", outcome}});
   }
+  metrics.add_sample("certificate_expiry_seconds", "Time until the certificate that clients see expires.",
+                     sessions.certificate_lifetime);
   metrics.add_sample("slow_transactions_total", "Transactions that reached slow_transaction_threshold.",
                      sessions.slow_transaction_count);
   const CommitLatencies& latencies = sessions.latencies;
@@ -102,8 +108,8 @@ void add_writer_metrics(MetricSet& metrics, const WriterStatus& writer) {
                        link.round_trip, labels);
     metrics.add_sample("link_silence_seconds", "Time since a standby's last acknowledgement.", link.silence,
                        labels);
-    metrics.add_sample("link_assisted", "1 if a peer ships this instance's redo.", link.assistant.value != 0,
-                       labels);
+    metrics.add_sample("link_assisted", "1 if a peer ships this instance's redo.",
+                       link.relay_instance.value != 0, labels);
   }
 }
 
@@ -148,14 +154,20 @@ void add_site_metrics(MetricSet& metrics, const SiteReport& site) {
   }
 }
 
+// Prometheus rejects a whole scrape if a label is not UTF-8. Uses U+FFFD, as `status --json` does.
+std::string replace_invalid_utf8(const std::string& text) {
+  using Json = nlohmann::json;
+  return Json::parse(Json(text).dump(-1, ' ', false, Json::error_handler_t::replace)).get<std::string>();
+}
+
 void add_backup_metrics(MetricSet& metrics, const BackupReport& backup) {
-  if (!backup.claim.is_followed) return;
+  if (!backup.progress.is_followed) return;
   // Two machines may use the same path.
-  const Labels labels = {{"directory", backup.claim.directory},
-                         {"id", fmt::format("{:016x}", backup.claim.backup_id)}};
+  const Labels labels = {{"directory", replace_invalid_utf8(backup.progress.directory)},
+                         {"id", fmt::format("{:016x}", backup.progress.backup_id)}};
   metrics.add_sample("backup_lag_seconds", "Age of the newest archived redo.", backup.lag, labels);
   metrics.add_sample("backup_restorable", "1 if a complete base backup precedes that redo.",
-                     backup.claim.is_restorable, labels);
+                     backup.progress.is_restorable, labels);
   metrics.add_sample("backup_gap", "1 if redo was recycled before it was archived, for 24 hours.",
                      !backup.gap.empty(), labels);
 }
@@ -177,7 +189,13 @@ void add_cluster_metrics(MetricSet& metrics, const ClusterStatus& cluster) {
   }
   if (cluster.state.record)
     metrics.add_sample("cluster_epoch", "The current epoch.", cluster.state.record->configuration.epoch);
-  for (const SiteReport& site : cluster.sites) add_site_metrics(metrics, site);
+  for (const SiteReport& site : cluster.sites) {
+    add_site_metrics(metrics, site);
+    if (!cluster.state.record) continue;
+    metrics.add_sample("site_in_maintenance", "1 between `maintenance begin` and `maintenance end`.",
+                       find_maintenance_entry(*cluster.state.record, site.name) != nullptr,
+                       {{"site", site.name}});
+  }
   for (const BackupReport& backup : cluster.backups) add_backup_metrics(metrics, backup);
   for (const auto& [site, status] : cluster.state.statuses) {
     const StorageStatus& storage = status.storage;
@@ -186,12 +204,14 @@ void add_cluster_metrics(MetricSet& metrics, const ClusterStatus& cluster) {
                        labels);
     metrics.add_sample("storage_full", "1 if free space is below the reserve.", storage.view.is_disk_full,
                        labels);
-    metrics.add_sample("storage_damaged", "1 if a damaged frame or page was found.", !storage.damage.empty(),
-                       labels);
+    metrics.add_sample("storage_damaged", "1 if a damaged frame or page was found.",
+                       !storage.corruptions.is_empty(), labels);
     for (const auto& [outcome, count] :
-         {std::pair{"repaired", storage.repair_count}, {"failed", storage.failed_repair_count}}) {
-      metrics.add_sample("storage_repairs_total", "Damaged values and redo requested from another site.",
-                         count, {{"site", site}, {"outcome", outcome}});
+         {std::pair{"repaired", storage.repair_count + storage.repaired_page_count},
+          {"failed", storage.failed_repair_count}}) {
+      metrics.add_sample("storage_repairs_total",
+                         "Damaged pages, values and redo requested from another site.", count,
+                         {{"site", site}, {"outcome", outcome}});
     }
     metrics.add_sample("site_members", "Instances that are members of a site.", storage.view.members.size(),
                        labels);

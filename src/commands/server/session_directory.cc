@@ -3,7 +3,7 @@
 namespace redoguard {
 namespace {
 
-constexpr Duration kRequestTimeout = 2s;
+constexpr Duration kSessionRequestTimeout = 2s;
 
 using SessionDescriptions = std::vector<sql::SessionDescription>;
 
@@ -61,7 +61,7 @@ void SessionDirectory::start_listing() {
   for (uint32_t index = 0; index < clients_.size(); ++index) {
     instances_.push_back({format_process_name({site_, {index + 1}})});
     clients_[index].send_request(
-        ListSessions{}, kRequestTimeout, [this, index](const Result<SessionList>& list) {
+        ListSessions{}, kSessionRequestTimeout, [this, index](const Result<SessionList>& list) {
           if (Result<SessionDescriptions> sessions = list.and_then(decode_sessions)) {
             instances_[index].sessions = std::move(*sessions);
           } else {
@@ -89,7 +89,7 @@ void SessionDirectory::send_signal(SignalRequest request,
                         format_process_name({site_, {number}}), outcome.error().message));
   };
   loop_.post_task([this, number, message = SignalSession{std::move(request)}, handle_response] {
-    clients_[number - 1].send_request(message, kRequestTimeout, handle_response);
+    clients_[number - 1].send_request(message, kSessionRequestTimeout, handle_response);
   });
 }
 

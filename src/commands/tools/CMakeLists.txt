@@ -1,2 +1,1 @@
-redoguard_add_component(tools DEPENDS redoguard_apply redoguard_collector redoguard_control redoguard_io redoguard_sql
-                        TEST_DEPENDS redoguard_disk redoguard_storage redoguard_tree_testing)
+redoguard_add_component(tools DEPENDS redoguard_changes TEST_DEPENDS redoguard_disk redoguard_storage)

@@ -2,10 +2,10 @@
 
 #include <iostream>
 
+#include "commands/changes/redo_dump.h"
+#include "commands/changes/redo_reader.h"
 #include "commands/tools/current_record.h"
 #include "commands/tools/page_verifier.h"
-#include "commands/tools/redo_export.h"
-#include "commands/tools/redo_reader.h"
 
 namespace redoguard {
 namespace {
@@ -13,6 +13,7 @@ namespace {
 struct VerifyOptions {
   std::vector<std::string> sites;  // Empty selects all.
   Duration timeout = 30s;
+  std::string progress_file;
 };
 
 struct DumpOptions {
@@ -39,21 +40,35 @@ Result<> run_verify(const Config& config, const VerifyOptions& options) {
     return !options.sites.empty() && std::ranges::count(options.sites, site.name) == 0;
   });
   return BlockingClient::create_client(config).and_then([&](const std::unique_ptr<BlockingClient>& client) {
-    return verify_pages(*client, sites, options.timeout, std::cout);
+    return verify_pages(*client, sites, options.timeout, std::cout, options.progress_file);
   });
 }
 
-Result<> dump_current_redo(RedoSource source, RedoSelection selection) {
+Result<> dump_current_redo(BlockingClient& client, const Config& config, const std::string& site,
+                           RedoSelection selection) {
+  Result<RedoSource> opened = open_site_redo(client, site);
+  if (!opened) return tl::unexpected(opened.error());
+  RedoSource& source = *opened;
   const Result<Scn> end_scn = wait_for_late_threads(source);
   if (!end_scn) return tl::unexpected(end_scn.error());
   selection.last_scn = std::min(selection.last_scn, *end_scn);
+  // A late thread also hides the records of a selected thread that depend on it.
   for (StreamIndex stream = 0; stream < source.status.streams.size(); ++stream) {
-    if (const Scn tail_scn = source.status.streams[stream].tail.scn;
-        !selection.stream && tail_scn < selection.last_scn)
+    if (const Scn tail_scn = source.status.streams[stream].tail.scn; tail_scn < selection.last_scn)
       std::cerr << fmt::format("note: {} holds thread {} only up to SCN {}\n", source.name, stream + 1,
                                tail_scn);
   }
-  return dump_redo(source, selection, std::cout);
+  return fetch_protection_boundary(client, config.get_topology(), site, source.status)
+      .and_then([&](const ProtectionBoundary& boundary) {
+        return dump_redo(source, boundary, selection, std::cout);
+      })
+      .map([](std::optional<Scn> unprotected_scn) {
+        if (!unprotected_scn) return;
+        std::cerr << fmt::format(
+            "note: the dump ends before SCN {}, which is not known to be protected; --include-void prints "
+            "the rest\n",
+            *unprotected_scn);
+      });
 }
 
 Result<> dump_site(const Config& config, const DumpOptions& options) {
@@ -61,8 +76,8 @@ Result<> dump_site(const Config& config, const DumpOptions& options) {
     const Result<std::string> site =
         options.site.empty() ? find_primary_site(*client, config)
                              : config.find_site(options.site).map([](auto* found) { return found->name; });
-    return site.and_then([&](const std::string& name) { return open_site_redo(*client, name); })
-        .and_then([&](RedoSource source) { return dump_current_redo(std::move(source), options.selection); });
+    return site.and_then(
+        [&](const std::string& name) { return dump_current_redo(*client, config, name, options.selection); });
   });
 }
 
@@ -82,6 +97,10 @@ void register_tools_commands(CLI::App& application, const BackupDumper& dump_bac
       [verify_options](const Config& config) { return run_verify(config, *verify_options); });
   verify.add_option("--sites", verify_options->sites, "Only these sites, separated by commas (default: all)")
       ->delimiter(',');
+  verify
+      .add_option("--progress-file", verify_options->progress_file,
+                  "Record the progress in this file, and continue from it after an interruption")
+      ->type_name("FILE");
   add_duration_option(verify, "--timeout", verify_options->timeout,
                       "Fail if no page can be compared for this long");
 
@@ -95,8 +114,9 @@ void register_tools_commands(CLI::App& application, const BackupDumper& dump_bac
   RedoSelection& selection = options->selection;
   dump.add_option("--site", options->site, "The site to read (default: the primary)");
   dump.add_option("--backup", options->backup_directory, "Read this backup directory instead of a site")
-      ->type_name("DIR")
+      ->type_name(kBackupLocationType)
       ->excludes("--site");
+  add_backup_key_option(dump);
   dump.add_option("--series", options->series_number,
                   "Read this series of `backup --list`, even an abandoned one")
       ->check(CLI::PositiveNumber)
@@ -109,7 +129,8 @@ void register_tools_commands(CLI::App& application, const BackupDumper& dump_bac
   dump.add_option("--to-scn", selection.last_scn.value, "The last SCN")->check(CLI::NonNegativeNumber);
   dump.add_option("--limit", selection.max_transaction_count, "The maximum number of transactions")
       ->check(CLI::NonNegativeNumber);
-  dump.add_flag("--include-void", selection.includes_void, "Also print transactions that a failover dropped");
+  dump.add_flag("--include-void", selection.includes_void,
+                "Also print transactions that a failover dropped or that are not protected");
 }
 
 }  // namespace redoguard

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "commands/tools/redo_export.h"
+#include "commands/changes/redo_dump.h"
 #include "platform/config/command.h"
 
 namespace redoguard {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/control/record_order.h"
-#include "commands/tools/redo_reader.h"
+#include "commands/changes/redo_reader.h"
 
 namespace redoguard {
 

@@ -7,6 +7,7 @@
 #include "cluster/control/epoch_history.h"
 #include "commands/tools/current_record.h"
 #include "commands/tools/page_selection.h"
+#include "commands/tools/snapshot_hold.h"
 #include "commands/tools/stored_data.h"
 #include "commands/tools/unused_pages.h"
 #include "commands/tools/value_verifier.h"
@@ -52,7 +53,7 @@ bool is_any_site_adopting_epoch(const std::vector<SiteStorageStatus>& statuses) 
            const auto& [site, storage] = entry;
            const Result<SiteStatus> status = decode_site_status(storage);
            return status && !status->is_empty() && !status->is_in_epoch_of(*record) &&
-                  can_follow_unaided(*record, site, *status);
+                  can_adopt_epoch(*record, site, *status);
          });
 }
 
@@ -71,8 +72,9 @@ ApplierIdentity identify_applier(const StorageStatus& storage) {
 
 class PageVerifier {
  public:
-  PageVerifier(BlockingClient& client, Duration timeout, std::ostream& output)
-      : client_(client), timeout_(timeout), output_(output) {}
+  PageVerifier(BlockingClient& client, Duration timeout, std::ostream& output,
+               const std::filesystem::path& progress_file)
+      : client_(client), timeout_(timeout), output_(output), progress_file_(progress_file) {}
 
   Result<> select_sites(const std::vector<SiteTopology>& sites) {
     std::vector<SiteStorageStatus> statuses = fetch_storage_statuses(client_, sites);
@@ -96,6 +98,8 @@ class PageVerifier {
         reason = "no instance runs";
       } else {
         sites_.push_back({site});
+        repaired_page_counts_[site] = status->repaired_page_count;
+        database_id_ = status->view.record.configuration.database_id;
         cuts_ = status->view.record.configuration.cuts;
         continue;
       }
@@ -136,14 +140,23 @@ class PageVerifier {
   }
 
   Result<> compare_pages() {
+    VerificationProgress& progress = progress_file_.get_progress();
+    if (progress_file_.load_progress(database_id_, list_site_names())) {
+      output_ << fmt::format("continuing an earlier run: next_page_id={} value_count={}\n",
+                             progress.next_page_id, progress.value_count);
+    }
+    selected_end_ = progress.next_page_id;
+    used_page_count_ = progress.used_page_count;
     uint64_t chunk_page_count = kMaxChunkPageCount;
     auto deadline = std::chrono::steady_clock::now() + timeout_;
     Result<> result = select_scn(false);
     while (!result || !first_scn_ || !selection_.is_empty() || selected_end_ < page_limit_) {
       if (result) result = compare_chunk(chunk_page_count);
+      snapshot_hold_.reset();
       const auto now = std::chrono::steady_clock::now();
       if (result) {
         deadline = now + timeout_;
+        record_progress();
         continue;
       }
       if (now >= deadline) return result;
@@ -156,12 +169,12 @@ class PageVerifier {
   }
 
   Result<> verify_tables() {
-    std::vector<std::string> sites(sites_.size());
-    std::ranges::transform(sites_, sites.begin(), &Address::site);
-    Result<> result = verify_values(client_, {sites, timeout_, min_scn_, true}, output_);
+    const std::vector<std::string> sites = list_site_names();
+    Result<> result = verify_values(client_, {sites, timeout_, min_scn_, true, progress_file_}, output_);
     for (const std::string& site : sites) {
       if (result) result = verify_recovery_redo(client_, site, timeout_);
     }
+    if (result) progress_file_.remove_file();
     if (!result || skipped_sites_.empty()) return result;
     return make_error(ErrorCode::kUnavailable,
                       "not every site was compared: skipped_sites={}; use --sites to compare only some",
@@ -169,6 +182,22 @@ class PageVerifier {
   }
 
  private:
+  [[nodiscard]] std::vector<std::string> list_site_names() const {
+    std::vector<std::string> sites(sites_.size());
+    std::ranges::transform(sites_, sites.begin(), &Address::site);
+    return sites;
+  }
+
+  // A repeated command must report each finding again.
+  void record_progress() {
+    if (!selection_.is_empty() || differing_page_count_ != 0) return;
+    VerificationProgress& progress = progress_file_.get_progress();
+    progress.first_scn = progress.first_scn.value_or(*first_scn_);
+    progress.next_page_id = selected_end_;
+    progress.used_page_count = used_page_count_;
+    if (progress_file_.is_store_due()) progress_file_.store_progress();
+  }
+
   void skip_site(const std::string& site, const std::string& reason) {
     output_ << fmt::format("skipping site {}: {}\n", site, reason);
     skipped_sites_.push_back(site);
@@ -196,6 +225,7 @@ class PageVerifier {
   Result<> select_scn(bool selects_newest) {
     return fetch_published_scns().map([&](const std::vector<Scn>& scns) {
       scn_ = std::max(min_scn_, selects_newest ? std::ranges::max(scns) : std::ranges::min(scns));
+      snapshot_hold_.emplace(client_, sites_, scn_, timeout_);
       free_extent_pages_.reset();
       free_tree_pages_.reset();
     });
@@ -425,6 +455,13 @@ class PageVerifier {
   Result<> report_result() {
     const std::string names =
         absl::StrJoin(sites_, ", ", [](std::string* text, const Address& applier) { *text += applier.site; });
+    for (const Address& applier : sites_) {
+      const auto status = client_.send_request({applier.site}, GetStorageStatus{}, timeout_);
+      const uint64_t initial_count = repaired_page_counts_.at(applier.site);
+      if (!status || status->repaired_page_count <= initial_count) continue;
+      output_ << fmt::format("site {} repaired {} damaged pages from another site; check its disk\n",
+                             applier.site, status->repaired_page_count - initial_count);
+    }
     if (replaced_page_count_ != 0) {
       output_ << fmt::format("{} pages were allocated during the comparison and skipped\n",
                              replaced_page_count_);
@@ -433,9 +470,10 @@ class PageVerifier {
       return make_error(ErrorCode::kCorruption, "{} pages differ or are damaged on sites {}",
                         differing_page_count_, names);
     }
-    const std::string scns = first_scn_ == scn_
+    const Scn first_scn = progress_file_.get_progress().first_scn.value_or(*first_scn_);
+    const std::string scns = first_scn == scn_
                                  ? fmt::format("at SCN {}", scn_)
-                                 : fmt::format("each at one SCN from {} to {}", *first_scn_, scn_);
+                                 : fmt::format("each at one SCN from {} to {}", first_scn, scn_);
     output_ << fmt::format("{} pages are {} {}, {}\n", used_page_count_,
                            sites_.size() > 1 ? "identical on sites" : "intact on site", names, scns);
     return {};
@@ -444,13 +482,18 @@ class PageVerifier {
   BlockingClient& client_;
   const Duration timeout_;
   std::ostream& output_;
+  ProgressFile progress_file_;
+  DatabaseId database_id_;
   std::vector<Address> sites_;  // Of their appliers.
   std::vector<std::string> skipped_sites_;
+  std::map<std::string, uint64_t> repaired_page_counts_;  // By site, at the start.
   std::vector<EpochCut> cuts_;
   std::map<std::string, ApplierIdentity> appliers_;  // By site, from when scn_ was selected.
   Scn min_scn_{1};  // The highest of the commit points that the sites reported first.
   std::optional<Scn> first_scn_;
   Scn scn_;
+  // Only for the first chunk at scn_. That guarantees progress, and a long comparison fills no version files.
+  std::optional<SnapshotHold> snapshot_hold_;
   std::optional<std::vector<PageRange>> free_extent_pages_;  // As of scn_.
   std::optional<std::set<PageId>> free_tree_pages_;          // As of scn_.
   PageSelection selection_;
@@ -464,12 +507,14 @@ class PageVerifier {
 }  // namespace
 
 Result<> verify_pages(BlockingClient& client, const std::vector<SiteTopology>& sites, Duration timeout,
-                      std::ostream& output) {
-  PageVerifier verifier(client, timeout, output);
+                      std::ostream& output, const std::filesystem::path& progress_file) try {
+  PageVerifier verifier(client, timeout, output, progress_file);
   return verifier.select_sites(sites)
       .and_then([&] { return verifier.wait_for_lagging_sites(); })
       .and_then([&] { return verifier.compare_pages(); })
       .and_then([&] { return verifier.verify_tables(); });
+} catch (const TreeError& error) {
+  return make_error(error.get_code(), "{}", error.what());
 }
 
 }  // namespace redoguard

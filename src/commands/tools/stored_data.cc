@@ -1,16 +1,13 @@
 #include "commands/tools/stored_data.h"
 
-#include <thread>
-
-#include "common/protocol/storage_messages.h"
+#include "commands/changes/blocking_hold.h"
+#include "common/protocol/checkpoint_messages.h"
 
 namespace redoguard {
 namespace {
 
-constexpr size_t kReadPageCount = 512;
-constexpr uint64_t kRedoReadSize = 16 * kMebibyte;
-constexpr Duration kRepairTimeout = 4s;
-constexpr Duration kRepairRetryInterval = 250ms;
+constexpr size_t kReadPageCount = 128;
+constexpr uint64_t kRedoReadSize = 2 * kMebibyte;
 
 }  // namespace
 
@@ -19,14 +16,17 @@ Result<std::vector<size_t>> mark_damaged_pages(BlockingClient& client, const std
                                                std::vector<PageDigest>& digests, Duration timeout) {
   const Result<StorageStatus> status = client.send_request({site}, GetStorageStatus{}, timeout);
   if (!status) return tl::unexpected(status.error());
-  std::vector<size_t> hole_indexes;
-  for (size_t index = 0; index < page_ids.size();) {
+  std::vector<std::pair<std::span<const PageId>, std::future<Result<PageImages>>>> reads;
+  for (size_t start = 0; start < page_ids.size(); start += kReadPageCount) {
     const std::span batch =
-        std::span(page_ids).subspan(index, std::min(kReadPageCount, page_ids.size() - index));
-    const ReadPages request{
-        .page_ids = {batch.begin(), batch.end()}, .omits_unused_pages = true, .unchanged_scn = kMaxScn};
-    const Result<PageImages> stored =
-        client.send_request({site, {}, Service::kPageStorage}, request, timeout);
+        std::span(page_ids).subspan(start, std::min(kReadPageCount, page_ids.size() - start));
+    const BackgroundRead<ReadPages> request{
+        {.page_ids = {batch.begin(), batch.end()}, .omits_unused_pages = true, .unchanged_scn = kMaxScn}};
+    reads.emplace_back(batch, client.start_request({site, {}, Service::kPageStorage}, request, timeout));
+  }
+  std::vector<size_t> hole_indexes;
+  for (size_t index = 0; auto& [batch, response] : reads) {
+    const Result<PageImages> stored = response.get();
     if (!stored) return tl::unexpected(stored.error());
     size_t valid_count = 0;
     for (const PageId page_id : batch) {
@@ -43,37 +43,21 @@ Result<std::vector<size_t>> mark_damaged_pages(BlockingClient& client, const std
   return hole_indexes;
 }
 
-Result<StreamBytes> retry_value_read(const std::function<Result<StreamBytes>()>& read_values,
-                                     std::optional<TimePoint>& deadline) {
-  for (;; std::this_thread::sleep_for(kRepairRetryInterval)) {
-    Result<StreamBytes> values = read_values();
-    if (values || values.error().code != ErrorCode::kUnavailable) return values;
-    const TimePoint now = std::chrono::steady_clock::now();
-    if (!deadline) deadline = now + kRepairTimeout;
-    if (now >= *deadline) return values;
-  }
-}
-
 Result<> verify_recovery_redo(BlockingClient& client, const std::string& site, Duration timeout) {
-  Result<StorageStatus> status = client.send_request({site}, GetStorageStatus{}, timeout);
+  BlockingHold hold(client, site);
+  const Result<StorageStatus> status = hold.acquire_hold("verify", HoldScope::kCheckpoint, timeout);
   if (!status) return tl::unexpected(status.error());
-  const std::vector<StreamExtent> extents = status->streams;
-  for (StreamIndex stream = 0; stream < extents.size(); ++stream) {
+  for (StreamIndex stream = 0; stream < status->streams.size(); ++stream) {
     for (RedoOffset offset = status->checkpoint.starts[stream].offset;
-         offset < extents[stream].tail.offset;) {
-      const auto verified = client.send_request({site}, VerifyFrames{stream, offset, kRedoReadSize}, timeout);
-      if (verified && verified->size == 0) break;
-      if (verified) {
-        offset.value += verified->size;
-        continue;
-      }
-      // The checkpoint may have passed the frame, which can then be recycled.
-      status = client.send_request({site}, GetStorageStatus{}, timeout);
-      if (!status || status->streams.size() != extents.size() ||
-          status->checkpoint.starts[stream].offset <= offset)
+         offset < status->streams[stream].tail.offset;) {
+      const Result<VerifiedFrames> verified = hold.check_response(client.send_request(
+          {site}, BackgroundRead<VerifyFrames>{{stream, offset, kRedoReadSize}}, timeout));
+      if (!verified) {
         return make_error(verified.error().code, "cannot verify the redo of site {}: {}", site,
                           verified.error().message);
-      offset = status->checkpoint.starts[stream].offset;
+      }
+      if (verified->size == 0) break;
+      offset.value += verified->size;
     }
   }
   return {};

@@ -16,11 +16,6 @@ namespace redoguard {
                                                              std::vector<PageDigest>& digests,
                                                              Duration timeout);
 
-// Repeats `read_values` while it fails with kUnavailable, because the site with an intact copy may be
-// starting. The first failure sets `deadline`, so all reads that share it wait a few seconds in total.
-[[nodiscard]] Result<StreamBytes> retry_value_read(const std::function<Result<StreamBytes>()>& read_values,
-                                                   std::optional<TimePoint>& deadline);
-
 // Verifies and repairs the redo that a recovery of `site` would read.
 [[nodiscard]] Result<> verify_recovery_redo(BlockingClient& client, const std::string& site,
                                             Duration timeout);

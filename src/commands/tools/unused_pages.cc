@@ -1,5 +1,6 @@
 #include "commands/tools/unused_pages.h"
 
+#include "commands/tools/snapshot_hold.h"
 #include "query/collector/reference_scan.h"
 #include "query/tree/page_allocator.h"
 
@@ -10,7 +11,7 @@ std::vector<TreeId> list_trees(const RunContext& run) {
   std::vector<TreeId> trees{kCatalogTree};
   for (const sql::TableRecord& record : list_table_records(run)) {
     trees.push_back(record.tree);
-    for (const sql::Index& index : record.definition.indexes) trees.push_back(index.tree);
+    for (const sql::IndexDefinition& index : record.definition.indexes) trees.push_back(index.tree);
   }
   return trees;
 }
@@ -31,6 +32,7 @@ Result<std::optional<Scn>> find_unused_scn(BlockingClient& client, const std::st
   const Scn scn =
       get_value_or_throw(client.send_request(applier, GetApplierStatus{}, timeout)).progress.published_scn;
   if (scn == Scn{}) return make_error(ErrorCode::kUnavailable, "site {} has no commit point", site);
+  const SnapshotHold snapshot_hold(client, {applier}, scn, timeout);
   SnapshotPageAccess snapshot = open_applier_snapshot(
       view, scn, [&](const GetPagesAsOf& request) { return client.send_request(applier, request, timeout); });
   const RunContext& run = snapshot.get_context();

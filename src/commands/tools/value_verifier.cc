@@ -5,9 +5,14 @@
 #include <set>
 #include <thread>
 
+#include "commands/changes/blocking_hold.h"
+#include "commands/changes/redo_reader.h"
+#include "commands/tools/segment_verifier.h"
+#include "commands/tools/snapshot_hold.h"
 #include "commands/tools/stored_data.h"
 #include "query/collector/reference_scan.h"
-#include "query/sql/index_comparison.h"
+#include "query/sql/table/index_comparison.h"
+#include "query/tree/value_usage.h"
 
 namespace redoguard {
 namespace {
@@ -17,25 +22,34 @@ constexpr size_t kMinChunkRowCount = 256;
 constexpr uint64_t kMaxBatchSize = 16 * kMebibyte;
 constexpr size_t kMaxBatchValueCount = 4096;
 constexpr size_t kMaxReportedValueCount = 100;
-constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kValueRetryInterval = 100ms;
 
 class ValueVerifier {
  public:
-  ValueVerifier(BlockingClient& client, const ValueVerification& verification, std::ostream& output)
+  ValueVerifier(BlockingClient& client, ValueVerification& verification, std::ostream& output)
       : client_(client),
         sites_(verification.sites),
         timeout_(verification.timeout),
         min_scn_(verification.min_scn),
-        output_(output) {}
+        output_(output),
+        progress_file_(verification.progress_file),
+        progress_(progress_file_.get_progress()) {
+    progress_.chunks.resize(sites_.size());
+    for (size_t index = 0; index < sites_.size(); ++index)
+      segment_verifiers_.emplace_back(client_, sites_[index], timeout_, progress_.chunks[index]);
+  }
 
-  Result<> verify_tables(bool compares_indexes) {
+  Result<> verify_tables(bool is_complete) {
     std::vector<sql::TableRecord> records;
     std::map<std::string, uint64_t> repair_counts;
     repeat_on_snapshot([&](const RunContext& run) {
       for (const std::string& site : sites_) repair_counts[site] = get_storage_status(site).repair_count;
-      records = list_table_records(run);
+      records = is_complete ? list_table_records(run) : list_tables_with_values(run);
     });
-    for (const sql::TableRecord& record : records) verify_table(sql::build_table(record));
+    for (const sql::TableRecord& record : records) {
+      if (std::ranges::count(progress_.scanned_tree_stamps, record.tree.stamp) == 0)
+        verify_table(sql::build_table(record));
+    }
 
     for (const auto& [site, initial_count] : repair_counts) {
       const uint64_t repair_count = get_storage_status(site).repair_count;
@@ -47,12 +61,19 @@ class ValueVerifier {
       return make_error(ErrorCode::kCorruption, "{} copies of values are damaged or missing{}",
                         damaged_values_.size(),
                         has_unreachable_source_ ? "; an unreachable site may have an intact copy" : "");
-    if (value_count_ != 0) {
-      output_ << fmt::format("{} values are intact on {} {}\n", value_count_,
+    if (progress_.value_count != 0) {
+      output_ << fmt::format("{} values are intact on {} {}\n", progress_.value_count,
                              sites_.size() > 1 ? "sites" : "site", absl::StrJoin(sites_, ", "));
     }
     for (const sql::TableRecord& record : records) {
-      if (compares_indexes && !record.definition.indexes.empty()) verify_indexes(record.definition.name);
+      if (!is_complete || record.definition.indexes.empty() ||
+          std::ranges::count(progress_.compared_tree_stamps, record.tree.stamp) != 0)
+        continue;
+      store_progress_if_due();
+      const size_t skipped_count = skipped_tables_.size();
+      verify_indexes(record.definition.name);
+      if (skipped_tables_.size() == skipped_count)
+        progress_.compared_tree_stamps.push_back(record.tree.stamp);
     }
     if (mismatched_indexes_.empty() && !skipped_tables_.empty()) {
       return make_error(ErrorCode::kSnapshotTooOld,
@@ -67,6 +88,22 @@ class ValueVerifier {
   }
 
  private:
+  static std::vector<sql::TableRecord> list_tables_with_values(const RunContext& run) {
+    std::set<uint64_t> tree_stamps;
+    for (const auto& [key, size] : read_value_usage(run).usage) tree_stamps.insert(key.tree_stamp);
+    std::vector<sql::TableRecord> records = list_table_records(run);
+    std::erase_if(records,
+                  [&](const sql::TableRecord& record) { return !tree_stamps.contains(record.tree.stamp); });
+    return records;
+  }
+
+  // A repeated command must report each finding again.
+  void store_progress_if_due() {
+    if (!progress_file_.is_store_due() || !damaged_values_.empty() || !mismatched_indexes_.empty()) return;
+    std::ranges::transform(segment_verifiers_, progress_.chunks.begin(), &SegmentVerifier::list_chunks);
+    progress_file_.store_progress();
+  }
+
   // A table and its indexes must be read at one SCN.
   void verify_indexes(const std::string& table_name) try {
     scn_.reset();
@@ -92,7 +129,9 @@ class ValueVerifier {
   void select_snapshot() {
     std::optional<Scn> oldest_scn;
     for (const std::string& site : sites_) {
-      SiteView view = get_storage_status(site).view;
+      BlockingHold& hold = value_holds_.try_emplace(site, client_, site).first->second;
+      SiteView view =
+          get_value_or_throw(hold.acquire_hold("verify", HoldScope::kCheckpointValues, timeout_)).view;
       const Address applier{site, view.applier.instance, Service::kApplier};
       const Scn scn = get_value_or_throw(client_.send_request(applier, GetApplierStatus{}, timeout_))
                           .progress.published_scn;
@@ -106,13 +145,18 @@ class ValueVerifier {
     scn_ = oldest_scn;
   }
 
-  // Keeps the SCN until an attempt fails.
+  // Keeps the SCN until an attempt fails. Only the first attempt at an SCN holds its page versions. That
+  // guarantees progress, and a long scan fills no version files.
   void repeat_on_snapshot(const std::function<void(const RunContext&)>& attempt) {
     const auto deadline = std::chrono::steady_clock::now() + timeout_;
     while (true) {
       const bool is_new_scn = !scn_;
       try {
-        if (is_new_scn) select_snapshot();
+        std::optional<SnapshotHold> snapshot_hold;
+        if (is_new_scn) {
+          select_snapshot();
+          snapshot_hold.emplace(client_, std::vector{applier_}, *scn_, timeout_);
+        }
         SnapshotPageAccess snapshot = open_applier_snapshot(
             view_, *scn_,
             [this](const GetPagesAsOf& request) { return client_.send_request(applier_, request, timeout_); },
@@ -124,7 +168,7 @@ class ValueVerifier {
         if (error.get_code() == ErrorCode::kCorruption || std::chrono::steady_clock::now() >= deadline) throw;
         scn_.reset();
         if (error.get_code() != ErrorCode::kSnapshotTooOld) {
-          std::this_thread::sleep_for(kRetryInterval);
+          std::this_thread::sleep_for(kValueRetryInterval);
         } else if (is_new_scn) {
           chunk_row_count_ = std::max(chunk_row_count_ / 2, kMinChunkRowCount);
         }
@@ -133,16 +177,48 @@ class ValueVerifier {
   }
 
   void verify_table(const sql::Table& table) {
-    for (std::optional<Bytes> next_key = ""; next_key;) {
-      repeat_on_snapshot([&](const RunContext& run) {
-        ScannedRows rows = scan_references(run, table, *next_key, chunk_row_count_);
-        for (std::span<const RowReference> references = rows.references; !references.empty();)
-          verify_batch(table,
-                       remove_row_keys(take_references(references, kMaxBatchSize, kMaxBatchValueCount)));
-        value_count_ += rows.references.size();
-        next_key = std::move(rows.next_key);
-      });
+    if (std::exchange(progress_.partial_tree_stamp, table.tree.stamp) != table.tree.stamp)
+      progress_.next_key.clear();
+    while (true) {
+      store_progress_if_due();
+      ScannedRows rows;
+      const auto scan_rows = [&](const RunContext& run) {
+        rows = scan_references(run, table, progress_.next_key, chunk_row_count_);
+      };
+      repeat_on_snapshot(scan_rows);
+      // With random keys the first rows lead to all segments, which takes too long for one snapshot.
+      if (!confirm_by_frames(remove_row_keys(rows.references))) {
+        repeat_on_snapshot([&](const RunContext& run) {
+          scan_rows(run);
+          verify_unconfirmed_values(table, rows.references);
+        });
+      }
+      progress_.value_count += rows.references.size();
+      if (!rows.next_key) break;
+      progress_.next_key = std::move(*rows.next_key);
     }
+    progress_.scanned_tree_stamps.push_back(table.tree.stamp);
+  }
+
+  // Returns whether each of `references` lies in an intact frame on every site.
+  bool confirm_by_frames(const std::vector<ValueReference>& references) {
+    if (references.empty()) return true;
+    std::vector<std::future<std::vector<ValueReference>>> remainders;
+    remainders.reserve(segment_verifiers_.size());
+    for (SegmentVerifier& verifier : segment_verifiers_)
+      remainders.push_back(
+          std::async(std::launch::async, &SegmentVerifier::remove_intact_values, &verifier, references));
+    return std::ranges::all_of(remainders, [](auto& remainder) { return remainder.get().empty(); });
+  }
+
+  void verify_unconfirmed_values(const sql::Table& table, std::vector<RowReference> rows) {
+    std::erase_if(rows, [&](const RowReference& row) {
+      return std::ranges::all_of(segment_verifiers_, [&](const SegmentVerifier& verifier) {
+        return verifier.is_intact(row.reference);
+      });
+    });
+    for (std::span<const RowReference> references = rows; !references.empty();)
+      verify_batch(table, remove_row_keys(take_references(references, kMaxBatchSize, kMaxBatchValueCount)));
   }
 
   std::future<Result<StreamBytes>> start_check(const std::string& site, ReadValues request) {
@@ -198,11 +274,14 @@ class ValueVerifier {
   const Duration timeout_;
   const Scn min_scn_;
   std::ostream& output_;
+  ProgressFile& progress_file_;
+  VerificationProgress& progress_;
+  std::vector<SegmentVerifier> segment_verifiers_;   // By site.
+  std::map<std::string, BlockingHold> value_holds_;  // By site.
   std::optional<Scn> scn_;
   Address applier_;
   SiteView view_;
   size_t chunk_row_count_ = kMaxChunkRowCount;
-  uint64_t value_count_ = 0;
   std::optional<TimePoint> repair_deadline_;
   bool has_unreachable_source_ = false;
   std::set<std::pair<std::string, ValueReference>> damaged_values_;
@@ -212,9 +291,8 @@ class ValueVerifier {
 
 }  // namespace
 
-Result<> verify_values(BlockingClient& client, const ValueVerification& verification,
-                       std::ostream& output) try {
-  return ValueVerifier(client, verification, output).verify_tables(verification.compares_indexes);
+Result<> verify_values(BlockingClient& client, ValueVerification verification, std::ostream& output) try {
+  return ValueVerifier(client, verification, output).verify_tables(verification.is_complete);
 } catch (const TreeError& error) {
   return make_error(error.get_code(), "cannot check the values: {}", error.what());
 } catch (const sql::SqlError& error) {

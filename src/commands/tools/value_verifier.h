@@ -2,6 +2,7 @@
 
 #include <ostream>
 
+#include "commands/tools/verification_progress.h"
 #include "platform/io/blocking_client.h"
 
 namespace redoguard {
@@ -10,12 +11,14 @@ struct ValueVerification {
   std::vector<std::string> sites;
   Duration timeout{};  // Without progress.
   Scn min_scn;         // Of the rows that are read.
-  bool compares_indexes = false;
+  // Also compares the indexes, and scans the tables whose value counters are 0.
+  bool is_complete = false;
+  ProgressFile progress_file;
 };
 
 // Has each site verify and repair every value that a row references. Names each damaged or missing copy in
 // `output`, and then fails with kCorruption.
-[[nodiscard]] Result<> verify_values(BlockingClient& client, const ValueVerification& verification,
+[[nodiscard]] Result<> verify_values(BlockingClient& client, ValueVerification verification,
                                      std::ostream& output);
 
 }  // namespace redoguard

@@ -22,7 +22,7 @@ enum class Mutation {
   kValuesRepeatScn,
   kCommitBelowValues,
   kOmitValueDependency,
-  kRefuseWithoutReceipts,
+  kRefuseWithoutOutcomeRecords,
   kRecomputeCut,
   kVoteWithOldStoreMember,
   kSkipHorizonCheck,
@@ -45,6 +45,14 @@ enum class Mutation {
   kCopyTailsInEveryMode,
   kKeepPartialTailCopy,
   kRevealKeptRecords,
+  kRestartedStandbyHoldsTerm,
+  kIgnorePreviousCut,
+  kReadLastTermOnly,
+  kRetireBeforeBarrier,
+  kForceWithoutFence,
+  kRestartedStandbyGrants,
+  kFencedStandbyGrants,
+  kSkipGrantWait,
 };
 
 #ifdef REDOGUARD_MUTATIONS

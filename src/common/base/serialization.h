@@ -11,9 +11,23 @@
 #include <vector>
 
 #include "common/base/bytes.h"
-#include "common/base/result.h"
+#include "common/base/check.h"
+#include "common/base/cluster_version.h"
 
 namespace redoguard {
+
+// A field that encodings of cluster versions before `Version` omit. Decoding those leaves it unchanged.
+template <ClusterVersion Version, typename T>
+struct Since {
+  static constexpr ClusterVersion kFirstVersion = Version;
+  T value{};
+
+  [[nodiscard]] static bool is_encoded_in(ClusterVersion version) {
+    REDOGUARD_CHECK(version != kNoClusterVersion, "a Since field needs an encoding with a cluster version");
+    return version >= Version;
+  }
+};
+
 namespace serialization_internal {
 
 template <typename T, template <typename...> class Template>
@@ -25,6 +39,8 @@ template <typename T>
 concept FixedWidth = std::is_arithmetic_v<T> || std::is_enum_v<T> ||
     kIsSpecialization<T, std::chrono::duration> || kIsSpecialization<T, std::chrono::time_point>;
 template <typename T>
+concept VersionGated = std::is_same_v<T, Since<T::kFirstVersion, decltype(T::value)>>;
+template <typename T>
 concept Array = requires {
   std::tuple_size<T>::value;
   typename T::value_type;
@@ -34,7 +50,8 @@ concept Array = requires {
 
 class Encoder {
  public:
-  explicit Encoder(Bytes& output) : output_(output) {}
+  explicit Encoder(Bytes& output, ClusterVersion version = kNoClusterVersion)
+      : output_(output), version_(version) {}
 
   template <typename T>
   void write_value(const T& value) {
@@ -52,6 +69,8 @@ class Encoder {
     } else if constexpr (kIsSpecialization<T, std::vector> || Array<T>) {
       if constexpr (!Array<T>) write_value(static_cast<uint32_t>(value.size()));
       for (const auto& element : value) write_value(element);
+    } else if constexpr (VersionGated<T>) {
+      if (T::is_encoded_in(version_)) write_value(value.value);
     } else {
       boost::pfr::for_each_field(value, [this](const auto& field) { this->write_value(field); });
     }
@@ -62,12 +81,14 @@ class Encoder {
  private:
   Bytes& output_;
   SharedBytes payload_;
+  ClusterVersion version_;
 };
 
 // Accepts any input. Decoded ByteSpan fields borrow from the input. Enumerations are not range-checked.
 class Decoder {
  public:
-  explicit Decoder(ByteSpan input, SharedBytes payload = {}) : input_(input), payload_(std::move(payload)) {}
+  explicit Decoder(ByteSpan input, SharedBytes payload = {}, ClusterVersion version = kNoClusterVersion)
+      : input_(input), payload_(std::move(payload)), version_(version) {}
 
   template <typename T>
   void read_value(T& value) {
@@ -90,6 +111,8 @@ class Decoder {
       for (uint32_t index = 0; index < count && !is_truncated_; ++index) read_value(value.emplace_back());
     } else if constexpr (Array<T>) {
       for (auto& element : value) read_value(element);
+    } else if constexpr (VersionGated<T>) {
+      if (T::is_encoded_in(version_)) read_value(value.value);
     } else {
       boost::pfr::for_each_field(value, [this](auto& field) { this->read_value(field); });
     }
@@ -115,20 +138,22 @@ class Decoder {
 
   ByteSpan input_;
   SharedBytes payload_;
+  ClusterVersion version_;
   bool is_truncated_ = false;
 };
 
 template <typename T>
-[[nodiscard]] Bytes encode_value(const T& value) {
+[[nodiscard]] Bytes encode_value(const T& value, ClusterVersion version = kNoClusterVersion) {
   Bytes output;
-  Encoder(output).write_value(value);
+  Encoder(output, version).write_value(value);
   return output;
 }
 
 template <typename T>
-[[nodiscard]] Result<T> decode_value(ByteSpan input, SharedBytes payload = {}) {
+[[nodiscard]] Result<T> decode_value(ByteSpan input, SharedBytes payload = {},
+                                     ClusterVersion version = kNoClusterVersion) {
   T value{};
-  Decoder decoder(input, std::move(payload));
+  Decoder decoder(input, std::move(payload), version);
   decoder.read_value(value);
   if (decoder.is_truncated() || decoder.get_remaining_size() != 0) {
     return make_error(ErrorCode::kCorruption, "malformed encoding: size={} truncated={}", input.size(),

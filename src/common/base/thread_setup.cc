@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 #include <pthread.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <system_error>
@@ -10,6 +11,9 @@ namespace redoguard {
 namespace {
 
 constexpr size_t kMaxThreadNameSize = 15;
+// Renews the leases of an instance and answers its peers' probes. If it waits for a core behind the busy
+// threads of its process, storage evicts a healthy instance.
+constexpr std::string_view kLeaseThreadName = "agent";
 
 DedicatedCores& get_dedicated_cores() {
   static DedicatedCores cores;
@@ -59,6 +63,8 @@ void leave_dedicated_core() {
 
 BusyPoller set_up_thread(const std::string& name) {
   pthread_setname_np(pthread_self(), name.substr(0, kMaxThreadNameSize).c_str());
+  // Without CAP_SYS_NICE or RLIMIT_NICE, which the systemd unit sets, the thread keeps its priority.
+  if (name == kLeaseThreadName) setpriority(PRIO_PROCESS, gettid(), PRIO_MIN);
   const auto entry = get_dedicated_cores().find(name);
   return BusyPoller(entry != get_dedicated_cores().end() && set_allowed_cores({entry->second}).has_value());
 }

@@ -1,6 +1,8 @@
 #include "common/base/thread_setup.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -43,6 +45,23 @@ TEST(BusyPollerTest, PollsOnlyWhileEventsAreDense) {
   while (count_polls(poller, 30ms) != 0) {
   }
   EXPECT_EQ(count_polls(poller, 30ms), 0);
+}
+
+TEST(ThreadSetupTest, RaisesThePriorityOfOnlyTheLeaseThread) {
+  const auto get_niceness_after = [](const std::function<void()>& action) {
+    int niceness = 0;
+    std::jthread([&] {
+      action();
+      niceness = getpriority(PRIO_PROCESS, gettid());
+    }).join();
+    return niceness;
+  };
+  const int default_niceness = get_niceness_after([] {});
+  if (get_niceness_after([] { setpriority(PRIO_PROCESS, gettid(), PRIO_MIN); }) == default_niceness)
+    GTEST_SKIP() << "needs CAP_SYS_NICE or RLIMIT_NICE";
+  EXPECT_EQ(get_niceness_after([] { set_up_thread("agent"); }), PRIO_MIN);
+  EXPECT_EQ(get_niceness_after([] { set_up_thread("writer"); }), default_niceness);
+  EXPECT_EQ(get_niceness_after([] {}), default_niceness);
 }
 
 TEST(ThreadSetupTest, KeepsOtherThreadsOffADedicatedCore) {

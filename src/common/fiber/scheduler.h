@@ -30,6 +30,7 @@ class Fiber : public std::enable_shared_from_this<Fiber> {
   Fiber(FiberScheduler& scheduler, std::function<void()> body);
 
   [[nodiscard]] static Fiber& get_current();
+  [[nodiscard]] FiberScheduler& get_scheduler() const { return scheduler_; }
   // Ends the current or next wait_for_wake. Thread-safe, also after the scheduler has been destroyed.
   void wake_fiber();
   // May return early, so callers test their condition in a loop.

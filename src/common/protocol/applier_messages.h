@@ -51,6 +51,15 @@ struct ApplyProgress {
   friend bool operator==(const ApplyProgress&, const ApplyProgress&) = default;
 };
 
+// On a primary, follows each ApplyProgress once per transaction that has parts in `stream`, but neither a
+// final record nor a rollback part up to `merged_scn`. Version 0.6.0 does not send it, and ignores it.
+struct OpenParts {
+  static constexpr uint16_t kType = 209;
+  StreamIndex stream = 0;
+  Scn first_scn;
+  Scn merged_scn;
+};
+
 struct PageVersions {
   // Per page, the vector of the record that made the version, or the page's SCN in every stream where the
   // applier no longer knows that.
@@ -84,6 +93,8 @@ struct ApplierStatus {
   // Increases while the workers advance inside a batch, which publishes nothing before its end.
   uint64_t partial_progress_count = 0;
   bool is_reading_redo = false;  // A read from storage is pending.
+  Epoch epoch;
+  Scn protected_scn;  // The highest OfferFrames::protected_scn of `epoch`.
 };
 
 struct GetApplierStatus {

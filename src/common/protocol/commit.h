@@ -29,13 +29,12 @@ struct KeyPosition {
 // Decides where and when a program runs. No result depends on it.
 struct ProgramPlacement {
   std::array<KeyPosition, 3> rows{};  // The first row of each of the program's first trees.
-  bool has_reservations = false;      // The program must run on the instance that keeps the reservations.
-  // For this long, that instance also runs the other programs that need the pages which this one uses.
-  Duration reservation_lifetime{};
-  bool frees_space = false;  // It only drops or truncates tables, so it is admitted on a full disk.
+  bool needs_coordinator = false;     // The program must run on the instance that keeps the row locks.
+  bool frees_space =
+      false;  // It only drops tables, truncates them or changes locks, so a full disk admits it.
   // It only looks up a few rows, so it needs no credit and no disk space. Any other obstacle to admission
   // refuses it at once, because the session can read a snapshot instead.
-  bool is_short_read = false;
+  bool is_point_lookup = false;
   // It does not change the routes of its tables, because no client waits for it or it ignores them.
   bool is_background = false;
 
@@ -65,6 +64,9 @@ struct ProgramOutcome {
   // take_resumed_wait_ids returns this value, unless the writer calls cancel_wait and answers with the
   // output.
   uint64_t wait_id = 0;
+  Duration wait_timeout{};
+  bool has_new_locks = false;        // On rows of the pages that the run has used.
+  bool has_remote_conflict = false;  // The run must roll back, because of a lock on another instance.
 };
 
 // Runs transaction programs on the writer's loop, on any instance and any number of times. Page pointers stay
@@ -87,6 +89,10 @@ class ProgramExecutor {
 
   virtual void cancel_wait(uint64_t /*wait_id*/) {}
   [[nodiscard]] virtual std::vector<uint64_t> take_resumed_wait_ids(TimePoint /*now*/) { return {}; }
+  // Describes the locks of this executor for set_remote_lock_keys, which takes those of all other instances.
+  [[nodiscard]] virtual std::vector<uint64_t> list_lock_keys() const { return {}; }
+  virtual void set_remote_lock_keys(std::span<const uint64_t> /*keys*/) {}
+  virtual void release_all_locks() {}
 };
 
 enum class CommitOutcome : uint8_t {

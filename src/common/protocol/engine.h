@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/protocol/commit.h"
+#include "common/protocol/history_branch.h"
 
 namespace redoguard {
 
@@ -47,6 +48,9 @@ class SnapshotSource {
   [[nodiscard]] virtual std::shared_ptr<const void> register_snapshot(const CommitPoint& /*snapshot*/) {
     return nullptr;
   }
+  // False if the thread that runs the callbacks and timeouts above is stalled. Only a repeated call shows
+  // that.
+  [[nodiscard]] virtual bool probe_loop() { return true; }
 };
 
 // An instance as its client sessions see it. Thread safety and callbacks as in SnapshotSource.
@@ -58,7 +62,15 @@ class Engine {
     // close.
     uint64_t generation = 0;
     StreamIndex stream_count = 0;
+    // `mode` is kUnavailable only because a lease of this primary instance has just expired. Statements wait
+    // for the renewal, and so should a login.
+    bool expects_lease_renewal = false;
+    // Only a primary has one. It changes before the first commit of another branch.
+    std::optional<HistoryBranch> branch = HistoryBranch{};
   };
+
+  // After it, a caller of validate_pages should stop waiting.
+  static constexpr Duration kValidationTimeout = 50ms;
 
   virtual ~Engine() = default;
   [[nodiscard]] virtual Access get_access() const = 0;
@@ -68,6 +80,12 @@ class Engine {
   virtual void open_snapshot(std::function<void(Result<CommitPoint>)> callback) = 0;
   // Whether open_snapshot would now wait for the primary's applier. Advisory.
   [[nodiscard]] virtual bool is_commit_point_behind() const { return false; }
+  // True only if `page_ids` are the same at `commit_point` as in a snapshot that is opened now. That commit
+  // point is from SnapshotSource::get_commit_point during the same statement.
+  virtual void validate_pages(const CommitPoint& /*commit_point*/, std::span<const PageId> /*page_ids*/,
+                              std::function<void(bool)> callback) {
+    callback(false);
+  }
   // Must succeed before anything derived from snapshot pages goes to a client, errors included.
   // `dependencies` is the merge of the vectors of those pages. Fails with kUnavailable if they are not
   // protected in time or a lease has expired.

@@ -62,9 +62,9 @@ bool LoopMonitor::check_loop(Subject& subject, bool has_starved_loop) {
   }
   const std::optional<Duration> cpu_time = monitored_loop.get_cpu_time_if_runnable();
   if (cpu_time) {
-    subject.detector.count_silence(now, *cpu_time - subject.cpu_time.value_or(*cpu_time));
+    subject.detector.advance_timeout(now, *cpu_time - subject.cpu_time.value_or(*cpu_time));
   } else {
-    subject.detector.count_silence(now, has_starved_loop ? 0s : Duration::max());
+    subject.detector.advance_timeout(now, has_starved_loop ? 0s : Duration::max());
   }
   subject.is_starved = cpu_time && cpu_time == subject.cpu_time;
   subject.cpu_time = cpu_time;

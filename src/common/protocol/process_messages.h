@@ -6,7 +6,7 @@
 
 namespace redoguard {
 
-// The program version and the configuration with which a process started.
+// The program version and the configuration that a process uses.
 struct ProcessDescription {
   struct Setting {
     std::string name;

@@ -77,6 +77,9 @@ class RunControl {
   // then repeats the run instead of ending it. After true, the run may format the page but must not read it.
   [[nodiscard]] virtual bool should_skip_optional_page(PageId /*page_id*/) { return false; }
 
+  // A tree with more leaves collects scattered inserts in buckets, because its leaves would not stay cached.
+  [[nodiscard]] virtual size_t get_max_plain_leaf_count() const { return SIZE_MAX; }
+
   // Whether other transactions run during this one. They wait if they change a page that this one has used,
   // so it should reach the pages that all of them change only through defer_action and commit_separately.
   [[nodiscard]] virtual bool is_sliced() const { return false; }

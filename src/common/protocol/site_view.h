@@ -3,6 +3,7 @@
 // What a site's storage service tells its instances about the site.
 
 #include "common/protocol/cluster.h"
+#include "common/protocol/history_branch.h"
 
 namespace redoguard {
 
@@ -72,7 +73,7 @@ struct InstanceState {
   bool has_stalled_loop = false;
   // Grows when the site adopts an epoch that does not descend from its own. Epoch numbers and cuts cannot
   // show that, because two forks may have equal ones.
-  uint64_t left_fork_count = 0;
+  uint64_t abandoned_fork_count = 0;
   uint64_t stored_barrier_term =
       0;  // The last protection term whose barrier the site's disk records as passed.
   // The random identifier of the view's epoch. Two forks may use the same epoch number.
@@ -80,6 +81,8 @@ struct InstanceState {
   Duration log_stall_time{};    // How long the log's loop has not advanced; 0 unless that counts as a stall.
   Duration apply_stall_time{};  // The same for the loops of the applier.
   bool is_rejoining = false;    // The membership has just ended, and no known fault prevents a new one.
+  bool reaches_other_site = false;      // Otherwise the instance would not learn of a promotion.
+  std::optional<HistoryBranch> branch;  // Of the view's epoch, if the site is its primary.
 };
 
 }  // namespace redoguard

@@ -13,7 +13,7 @@ struct StandbyLinkStatus {
   Duration silence{};                  // Since the last acknowledgement by any route.
   bool is_protecting = false;          // It has passed the barrier of the current protection term.
   ScnVector durable;
-  InstanceId assistant;            // The peer that ships this instance's redo; 0 if it ships directly.
+  InstanceId relay_instance;       // The peer that ships this instance's redo; 0 if it ships directly.
   bool needs_seed = false;         // The redo that the standby lacks was recycled, or it has another history.
   Duration apply_stall_time{};     // How long the standby has had redo to apply without publishing any.
   bool is_backlog_full = false;    // Its unapplied redo or checkpoint age exceeds what commits may build up.
@@ -40,7 +40,7 @@ struct WriterStatus {
   uint64_t page_transfer_count = 0;
   uint64_t cached_page_count = 0;
   uint64_t redo_size = 0;
-  uint64_t pending_append_size = 0;  // Bytes in the unfinished writes that oldest_append_age describes.
+  uint64_t pending_append_size = 0;  // The bytes of all unfinished writes that have been sent.
 };
 
 struct GetWriterStatus {
@@ -65,7 +65,8 @@ struct GetReceiverStatus {
   using Response = ReceiverStatus;
 };
 
-// To Service::kIngest of another site, to test the link. It is answered in every role.
+// To Service::kIngest of another site, to test the link. It is answered in every role. Service::kAgent
+// answers it while that instance reaches its site's storage, and so could relay redo.
 struct ProbeIngest {
   static constexpr uint16_t kType = 415;
   using Response = EmptyResponse;

@@ -3,9 +3,10 @@
 // Requests to Service::kStorage. A response to a write means that the write is durable. Service::kPageStorage
 // also serves ReadFrames, ReadPages and WritePages, and keeps their bytes off the loop that appends.
 
-#include "common/protocol/backup_messages.h"
+#include "common/protocol/corruption.h"
 #include "common/protocol/line_mask.h"
 #include "common/protocol/member_health.h"
+#include "common/protocol/retention_hold.h"
 #include "common/protocol/site_view.h"
 #include "common/redo/page_range.h"
 #include "common/runtime/rpc.h"
@@ -62,32 +63,34 @@ struct StreamExtent {
   StreamPosition tail;   // The end of the durable frames.
 };
 
-// The beginning of StorageStatus::damage for a page that is valid, but not the version written last.
-inline constexpr std::string_view kLostPageWriteDamage = "the disk lost a page write";
-
 struct StorageStatus {
   SiteView view;
   std::vector<StreamExtent> streams;
   Checkpoint checkpoint;
   PageId page_limit;  // No page at or above it was written.
   uint64_t free_disk_size = 0;
-  // Names one of the known damaged frames and pages, whose set survives restarts; empty if there is none.
-  std::string damage;
+  CorruptionList corruptions;  // The first known one of each kind. They survive restarts.
   // The highest ReleaseValues::scn that has deleted a segment; durable before the deletion. Pages as of a
   // lower SCN may reference deleted values, so a rewind below it needs a seed.
   Scn deletion_scn;
-  // Since storage started: damaged values and ranges of frames that were read from another site, and those
+  // Since storage started: corrupt values and ranges of frames that were read from another site, and those
   // for which that failed.
   uint64_t repair_count = 0;
   uint64_t failed_repair_count = 0;
   // Like deletion_scn, for unused pages. Redo at or below it may change pages that now read as zero, so a
   // copy of the site's pages must not start from a lower checkpoint.
   Scn page_deletion_scn;
-  bool has_seeding_peer = false;  // From the last ReleaseRedo.
-  std::vector<BackupClaim> backup_claims;
+  std::vector<RetentionHold> holds;
   bool is_early_shipping_drained = false;  // See DrainEarlyShipping.
-  bool has_newer_page = false;      // Of the recorded PageMismatch, which `damage` names before any other.
-  bool has_lost_page_scns = false;  // Of unknown pages, so that every page reads as invalid.
+  // 0 unless the pages descend from data files that were accepted without their page SCNs, and so may lack
+  // commits. Sites with the same identifier lack the same ones.
+  uint64_t unchecked_pages_id = 0;
+  uint64_t repaired_page_count = 0;  // Since storage started.
+
+  [[nodiscard]] const RetentionHold* find_hold(std::string_view owner) const {
+    const auto hold = std::ranges::find(holds, owner, &RetentionHold::owner);
+    return hold == holds.end() ? nullptr : &*hold;
+  }
 };
 
 struct GetStorageStatus {
@@ -196,16 +199,29 @@ struct TruncateStreams {
   std::vector<StreamPosition> ends;
 };
 
-// Other sites no longer need redo before `offsets`. Storage recycles up to these and its own checkpoint, and
-// past these when the retained redo exceeds its limit.
-struct ReleaseRedo {
-  static constexpr uint16_t kType = 114;
+// What storage puts into the `offsets` and `scn` of a hold.
+enum class HoldScope : uint8_t {
+  kExplicit,          // Nothing: the sender has set them.
+  kRetainedRedo,      // All redo, values and pages that the site still has.
+  kCheckpoint,        // The redo after the checkpoint, and the values and pages as of it.
+  kCheckpointValues,  // The same without redo.
+};
+
+// Adds `hold`, or replaces that of its owner. The response is the status at that instant, and lists the hold.
+struct StoreHold {
+  static constexpr uint16_t kType = 160;
+  using Response = StorageStatus;
+  RetentionHold hold;
+  HoldScope scope = HoldScope::kExplicit;
+  std::optional<DatabaseId> database_id;  // kConflict if the site has another.
+};
+
+// Also succeeds if `owner` has no hold.
+struct ReleaseHold {
+  static constexpr uint16_t kType = 161;
   using Response = EmptyResponse;
-  std::vector<RedoOffset> offsets;
-  Scn checkpoint_scn;  // The lowest among the other sites; 0 if one is unknown or in another epoch.
-  bool has_seeding_peer = false;  // A reachable site has begun a seed and not finished it.
-  // The lowest tails of the sites that keep up. Only a shortage of disk space recycles redo after them.
-  std::vector<RedoOffset> received_offsets;
+  std::string owner;
+  std::optional<uint64_t> record_revision;  // kConflict if the site's record has another.
 };
 
 struct PageImages {
@@ -224,6 +240,9 @@ struct ReadPages {
   bool omits_unused_pages = false;  // The extents of idle streams can be most of a data file.
   // With omits_unused_pages and ascending page_ids, also omits the valid pages that are not newer than this.
   Scn unchanged_scn;
+  // With unchanged_scn, a page whose recorded SCN is not newer is omitted without being read or validated.
+  bool trusts_page_scns = false;
+  bool skips_repair = false;  // Two sites with the same corrupt page must not wait for each other.
 };
 
 inline constexpr uint64_t kMaxListedPageCount = uint64_t{1} << 16;
@@ -283,7 +302,7 @@ struct PageMismatch {
   bool has_newer_page = false;  // See ApplierStatus.
 };
 
-// `mismatch` counts as damage until the checkpoint reaches its record, or the role becomes kEmpty.
+// `mismatch` counts as corruption until the checkpoint reaches its record, or the role becomes kEmpty.
 struct RecordPageMismatch {
   static constexpr uint16_t kType = 127;
   using Response = EmptyResponse;
@@ -319,6 +338,7 @@ struct ResetStreams {
   Checkpoint checkpoint;
   bool discards_pages = false;
   Scn deletion_scn;  // Raises StorageStatus::deletion_scn. A seed passes the source's from after the copy.
+  uint64_t unchecked_pages_id = 0;  // Of the site from which the pages are copied.
 };
 
 // Like UpdateSiteRecord for a record with the role kEmpty, followed by the first changes of a seed or rewind,

@@ -20,6 +20,12 @@ namespace redoguard {
   return std::ranges::max(positions, {}, &StreamPosition::time).time;
 }
 
+[[nodiscard]] inline std::vector<RedoOffset> list_offsets(std::span<const StreamPosition> positions) {
+  std::vector<RedoOffset> offsets(positions.size());
+  std::ranges::transform(positions, offsets.begin(), &StreamPosition::offset);
+  return offsets;
+}
+
 // Whether every stream is at or beyond its offset in `targets`.
 [[nodiscard]] inline bool has_reached_offsets(std::span<const StreamPosition> positions,
                                               std::span<const StreamPosition> targets) {

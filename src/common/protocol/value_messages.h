@@ -5,7 +5,7 @@
 // Service::kPageStorage both serve them; the latter keeps their bytes off the loop that appends.
 
 #include "common/protocol/storage_messages.h"
-#include "common/redo/value_reference.h"
+#include "common/redo/segment_checker.h"
 
 namespace redoguard {
 
@@ -33,11 +33,11 @@ struct ReadValues {
 // deletes a segment only if it lies before the retained redo, no range overlaps it, all its frames are at
 // least kReferenceHorizon below `scn`, and the site's retention SCN has reached `scn` in the same history.
 // Storage keeps the request until then, and applies it also to segments that leave the retained redo later.
-// Returns the whole segments before the retained redo that are still stored. kFenced unless `applier_token`
+// kFenced unless `applier_token`
 // is current, and kConflict if the site has another epoch or record revision.
 struct ReleaseValues {
   static constexpr uint16_t kType = 141;
-  using Response = StoredRanges;
+  using Response = EmptyResponse;
   FencingToken applier_token;
   Epoch epoch;
   Scn scn;
@@ -48,10 +48,21 @@ struct ReleaseValues {
   std::vector<PageRange> unused_pages;
 };
 
-// Returns all durable ranges, those of the retained redo included.
+// Bounds the time for which one request occupies the loop that appends.
+inline constexpr size_t kMaxListedSegmentCount = 4096;
+
+// Returns the first durable ranges from the segment boundary `start` on, those of the retained redo included.
 struct ListSegments {
   static constexpr uint16_t kType = 142;
   using Response = StoredRanges;
+  ValuePosition start;
+
+  // Returns false if `response` is the last. Otherwise this becomes the request for the rest.
+  bool advance_past(const StoredRanges& response) {
+    if (response.ranges.size() < kMaxListedSegmentCount) return false;
+    start = {response.ranges.back().stream, response.ranges.back().end};
+    return true;
+  }
 };
 
 // Returns the bytes of `range` as stored and unverified, because a range need not start at a frame. `range`
@@ -60,6 +71,21 @@ struct ListSegments {
 struct ReadSegment {
   static constexpr uint16_t kType = 143;
   using Response = StreamBytes;
+  StreamRange range;
+};
+
+struct VerifiedSegments {
+  RedoOffset end;  // That of the request, or the stream's tail if that is lower.
+  std::vector<IntactFrames> frames;
+};
+
+inline constexpr uint64_t kMaxSegmentVerificationSize = 16 * kMebibyte;
+
+// Reads the stored parts of `range` in sequence and with low priority, and verifies the frames that start in
+// it. Repairs nothing. The bounds are multiples of kFrameAlignment.
+struct VerifySegments {
+  static constexpr uint16_t kType = 165;
+  using Response = VerifiedSegments;
   StreamRange range;
 };
 

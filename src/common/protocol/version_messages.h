@@ -59,4 +59,25 @@ struct OpenVersions {
   uint32_t file_count = 0;
 };
 
+// The long snapshots of one instance.
+struct StoredRegistration {
+  InstanceId instance;
+  std::vector<Scn> snapshot_scns;
+  Duration lifetime{};  // From the time of the message.
+};
+
+// Replaces the registrations that storage keeps in memory for the next applier. An empty role removes them.
+struct WriteRegistrations {
+  static constexpr uint16_t kType = 146;
+  using Response = EmptyResponse;
+  FencingToken token;
+  std::vector<StoredRegistration> registrations;
+};
+
+// Storage responds before it handles the next request of the connection.
+struct ReadRegistrations {
+  static constexpr uint16_t kType = 147;
+  using Response = std::vector<StoredRegistration>;
+};
+
 }  // namespace redoguard

@@ -6,6 +6,13 @@ void append_part_marker(const PartMarker& marker, Bytes& record) {
   record.append(get_object_bytes(marker.kind)).append(get_object_bytes(marker.first_scn));
 }
 
+void append_rollback_part(StreamIndex stream, Scn scn, Scn first_scn, Bytes& records) {
+  RecordHeader header{sizeof(RecordHeader) + PartMarker::kSize, PartMarker::kSize, scn};
+  header.dependencies[stream] = scn;
+  records.append(get_object_bytes(header));
+  append_part_marker({PartMarker::Kind::kPart, first_scn}, records);
+}
+
 std::optional<ByteSpan> RecordAssembler::add_record(ByteSpan bytes) {
   ByteSpan input = bytes;
   Record record = take_record(input);

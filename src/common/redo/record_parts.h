@@ -2,7 +2,8 @@
 
 // A large transaction can precede its record with parts: records of the same stream that fill pages to which
 // nothing refers yet, and carry pieces of its annotation. Apply treats them like any record. A stream has the
-// parts of one transaction at a time, and the final record is absent if that transaction did not commit.
+// parts of one transaction at a time, and the final record is absent if that transaction did not commit. An
+// empty part then follows the others. If their stream was adopted, that part is in the adopter's own stream.
 
 #include <optional>
 
@@ -18,14 +19,21 @@ struct PartMarker {
 
   Kind kind = Kind::kPart;
   Scn first_scn;  // Of the transaction's first part.
+  // Not stored: a part after the first one that has nothing but its marker.
+  bool is_rollback = false;
 };
 
 void append_part_marker(const PartMarker& marker, Bytes& record);
+// Appends the empty part with `scn` that ends the transaction whose first part has `first_scn`.
+void append_rollback_part(StreamIndex stream, Scn scn, Scn first_scn, Bytes& records);
 [[nodiscard]] inline std::optional<PartMarker> find_part_marker(const Record& record) {
   if (record.annotation.size() < PartMarker::kSize) return std::nullopt;
   const auto kind = load_unaligned<PartMarker::Kind>(record.annotation.data());
   if (kind != PartMarker::Kind::kPart && kind != PartMarker::Kind::kFinal) return std::nullopt;
-  return PartMarker{kind, load_unaligned<Scn>(record.annotation.data() + sizeof(kind))};
+  const auto first_scn = load_unaligned<Scn>(record.annotation.data() + sizeof(kind));
+  const bool is_empty = record.changes.empty() && record.annotation.size() == PartMarker::kSize;
+  return PartMarker{kind, first_scn,
+                    kind == PartMarker::Kind::kPart && is_empty && first_scn != record.header.scn};
 }
 
 // Combines the parts in one stream with their final record.

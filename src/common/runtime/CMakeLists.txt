@@ -1,1 +1,1 @@
-redoguard_add_component(runtime DEPENDS redoguard_base)
+redoguard_add_component(runtime REPLACEABLE client_connection.cc DEPENDS redoguard_base)

@@ -12,7 +12,7 @@ namespace redoguard {
 // observer ran: otherwise an observer that was paused or starved would blame its own stall on the others.
 class FailureDetector {
  public:
-  // At most `max_step` of the time between two calls of count_silence counts as silence.
+  // At most `max_step` of the time between two calls of advance_timeout counts as silence.
   FailureDetector(Duration timeout, Duration max_step, TimePoint now)
       : timeout_(timeout), max_step_(max_step), count_time_(now), progress_time_(now) {}
 
@@ -29,14 +29,14 @@ class FailureDetector {
   }
 
   // Call it periodically.
-  void count_silence(TimePoint now) { count_silence(now, max_step_); }
+  void advance_timeout(TimePoint now) { advance_timeout(now, max_step_); }
   // Counts at most `step_limit`, for a subject that could run for only that long since the last call.
-  void count_silence(TimePoint now, Duration step_limit) {
+  void advance_timeout(TimePoint now, Duration step_limit) {
     silence_ += std::min({now - std::exchange(count_time_, now), max_step_, step_limit});
   }
 
   [[nodiscard]] bool has_failed() const { return silence_ >= timeout_; }
-  // As of the last call of count_silence.
+  // As of the last call of advance_timeout.
   [[nodiscard]] Duration get_silence() const { return silence_; }
   // For how long progress was seen without a gap above the timeout. A stall of the observer is such a gap
   // too, because it may hide a failure.

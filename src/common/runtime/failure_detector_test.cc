@@ -9,9 +9,9 @@ constexpr TimePoint kStartTime{1h};
 
 TEST(FailureDetectorTest, FailsAtTheTimeoutAndRecoversWithProgress) {
   FailureDetector detector(200ms, 100ms, kStartTime);
-  detector.count_silence(kStartTime + 100ms);
+  detector.advance_timeout(kStartTime + 100ms);
   EXPECT_FALSE(detector.has_failed());
-  detector.count_silence(kStartTime + 200ms);
+  detector.advance_timeout(kStartTime + 200ms);
   EXPECT_TRUE(detector.has_failed());
   detector.record_progress(kStartTime + 210ms);
   EXPECT_FALSE(detector.has_failed());
@@ -19,7 +19,7 @@ TEST(FailureDetectorTest, FailsAtTheTimeoutAndRecoversWithProgress) {
 
 TEST(FailureDetectorTest, CountsOneStepOfTheObserversStall) {
   FailureDetector detector(200ms, 100ms, kStartTime);
-  detector.count_silence(kStartTime + 10s);
+  detector.advance_timeout(kStartTime + 10s);
   EXPECT_EQ(detector.get_silence(), 100ms);
 }
 

@@ -53,7 +53,7 @@ void RpcClient::dispatch_message(const Message& message) {
   const ResponseHandler handler = std::move(request->second.handler);
   pending_requests_.erase(request);
   if (message.type == kResponseMessageType) return handler(&message);
-  const auto error = decode_value<Error>(message.header);
+  const auto error = decode_message<Error>(message);
   handler(tl::unexpected(error ? *error : error.error()));
 }
 

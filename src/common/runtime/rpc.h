@@ -23,9 +23,15 @@ template <typename T>
 void send_encoded(Connection& connection, uint16_t type, uint64_t request_id, const T& value) {
   thread_local Bytes header;
   header.clear();
-  Encoder encoder(header);
+  const ClusterVersion version = get_active_version();
+  Encoder encoder(header, version);
   encoder.write_value(value);
-  connection.send_message({type, request_id, header, encoder.take_payload()});
+  connection.send_message({type, request_id, header, encoder.take_payload(), version});
+}
+
+template <typename T>
+[[nodiscard]] Result<T> decode_message(const Message& message) {
+  return decode_value<T>(message.header, message.payload, message.version);
 }
 
 // A connection to one address that is opened on first use and again on the first use after it closes.
@@ -44,7 +50,7 @@ class RpcClient {
     const uint64_t request_id = register_request(
         timeout, kHasLargeResponse, [callback = std::move(callback)](const Result<const Message*>& response) {
           if (!response) return callback(tl::unexpected(response.error()));
-          callback(decode_value<typename Request::Response>((*response)->header, (*response)->payload));
+          callback(decode_message<typename Request::Response>(**response));
         });
     send_encoded(get_connection(), Request::kType, request_id, request);
   }
@@ -57,7 +63,7 @@ class RpcClient {
   template <typename T>
   void handle_notification(std::function<void(T)> handler) {
     state_->notification_handlers[T::kType] = [this, handler = std::move(handler)](const Message& message) {
-      auto notification = decode_value<T>(message.header, message.payload);
+      auto notification = decode_message<T>(message);
       if (!notification) return reject_notification(message.type, notification.error());
       handler(std::move(*notification));
     };
@@ -123,7 +129,7 @@ class RpcServer {
   template <typename Request>
   void handle_request(std::function<void(Request, Responder<Request>)> handler) {
     handlers_[Request::kType] = [this, handler = std::move(handler)](PeerId peer, const Message& message) {
-      auto request = decode_value<Request>(message.header, message.payload);
+      auto request = decode_message<Request>(message);
       if (!request) return reject_message(peer, message, request.error());
       handler(std::move(*request), {peer, message.request_id});
     };
@@ -132,7 +138,7 @@ class RpcServer {
   template <typename T>
   void handle_notification(std::function<void(T, PeerId)> handler) {
     handlers_[T::kType] = [this, handler = std::move(handler)](PeerId peer, const Message& message) {
-      auto notification = decode_value<T>(message.header, message.payload);
+      auto notification = decode_message<T>(message);
       if (!notification) return reject_message(peer, message, notification.error());
       handler(std::move(*notification), peer);
     };

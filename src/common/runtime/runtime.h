@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/base/bytes.h"
+#include "common/base/cluster_version.h"
 #include "common/base/identifiers.h"
 #include "common/base/time.h"
 
@@ -27,7 +28,8 @@ enum class Service : uint8_t {
   kProcess = 7,
   kLog = 8,
   kIngest = 9,
-  kRelay = 10
+  kRelay = 10,
+  kReadValidator = 13
 };
 
 struct Address {
@@ -45,6 +47,7 @@ struct Message {
   uint64_t request_id = 0;  // 0 in a message that has no response.
   ByteSpan header;          // Borrowed for the duration of the call.
   SharedBytes payload;
+  ClusterVersion version = get_active_version();  // Of the encoding.
 };
 
 // An authenticated, ordered, reliable message stream, used only on the loop that created it. Destroying it

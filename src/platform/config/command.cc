@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 
+#include "platform/config/local_path.h"
 #include "platform/config/units.h"
 
 namespace redoguard {
@@ -60,11 +61,31 @@ CLI::App& add_command_with_config_loader(CLI::App& parent, const std::string& na
   return command;
 }
 
+Result<Config> require_cluster_credentials(Config config) {
+  if (!config.credentials.is_backup_only()) return config;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} holds the credentials of a backup, which do not permit this command",
+                    config.credentials.directory.string());
+}
+
 CLI::App& add_cluster_command(CLI::App& parent, const std::string& name, const std::string& description,
                               std::function<Result<>(const Config&)> action) {
   return add_command_with_config_loader(
-      parent, name, description,
-      [action = std::move(action)](const ConfigLoader& load_file) { return load_file().and_then(action); });
+      parent, name, description, [action = std::move(action)](const ConfigLoader& load_file) {
+        return load_file().and_then(require_cluster_credentials).and_then(action);
+      });
+}
+
+void add_backup_key_option(CLI::App& command) {
+  command
+      .add_option_function<std::string>(
+          "--key-file",
+          [](const std::string& file) {
+            if (file.empty()) throw CLI::ValidationError("--key-file", "the path is empty");
+            setenv(kKeyFileVariable, file.c_str(), 1);
+          },
+          fmt::format("The key of an encrypted backup; default ${}", kKeyFileVariable))
+      ->type_name("FILE");
 }
 
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value,
@@ -88,6 +109,19 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
 CLI::Option* add_time_option(CLI::App& command, const std::string& name, std::optional<WallTime>& value,
                              const std::string& description) {
   return add_parsed_option(command, name, value, description, parse_time)->type_name("TIME");
+}
+
+void require_local_paths(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    if (!type_name.starts_with("FILE") && !type_name.starts_with("DIR")) continue;
+    option->check([accepts_bucket = type_name == kBackupLocationType](const std::string& path) {
+      if (accepts_bucket && path.starts_with("s3://")) return std::string();
+      const Result<> result = check_local_path(path);
+      return result ? std::string() : result.error().message;
+    });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) require_local_paths(*subcommand);
 }
 
 }  // namespace redoguard

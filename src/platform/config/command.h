@@ -12,12 +12,16 @@
 namespace redoguard {
 
 inline constexpr const char* kConfigVariable = "REDOGUARD_CONFIG";
+inline constexpr const char* kKeyFileVariable = "REDOGUARD_BACKUP_KEY_FILE";
+// The type name of an option that takes a directory or an s3:// URL.
+inline constexpr const char* kBackupLocationType = "DIR|URL";
 
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
                       std::function<Result<>()> action);
-// Also takes --config or REDOGUARD_CONFIG, and loads that file.
+// Also takes --config or REDOGUARD_CONFIG, and loads that file. Refuses the credentials of a backup.
 CLI::App& add_cluster_command(CLI::App& parent, const std::string& name, const std::string& description,
                               std::function<Result<>(const Config&)> action);
+[[nodiscard]] Result<Config> require_cluster_credentials(Config config);
 // For a command that needs that file only with some of its options.
 using ConfigLoader = std::function<Result<Config>()>;
 CLI::App& add_command_with_config_loader(CLI::App& parent, const std::string& name,
@@ -32,5 +36,11 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
 // Takes RFC 3339, or PostgreSQL's form with a space; both need the UTC offset.
 CLI::Option* add_time_option(CLI::App& command, const std::string& name, std::optional<WallTime>& value,
                              const std::string& description);
+
+// Adds --key-file, which sets kKeyFileVariable.
+void add_backup_key_option(CLI::App& command);
+
+// Makes a URL a usage error for every option of `command` and its subcommands whose type name is FILE or DIR.
+void require_local_paths(CLI::App& command);
 
 }  // namespace redoguard

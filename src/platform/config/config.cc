@@ -48,7 +48,14 @@ CredentialFiles make_credential_files(const std::filesystem::path& directory) {
           .authority_key = directory / "ca.key",
           .certificate = directory / "node.crt",
           .key = directory / "node.key",
-          .users = directory / "users"};
+          .users = directory / "users",
+          .salt_secret = directory / "salt.secret",
+          .backup_secret = directory / "backup.secret"};
+}
+
+bool CredentialFiles::is_backup_only() const {
+  std::error_code error;
+  return std::filesystem::exists(backup_secret, error) && !std::filesystem::exists(cluster_secret, error);
 }
 
 Result<const SiteConfig*> Config::find_site(std::string_view name) const {
@@ -79,6 +86,12 @@ std::vector<SiteTopology> Config::get_topology() const {
   return topology;
 }
 
+std::vector<std::string> Config::list_site_names() const {
+  std::vector<std::string> names(sites.size());
+  std::ranges::transform(sites, names.begin(), &SiteConfig::name);
+  return names;
+}
+
 Result<Endpoint> Config::find_endpoint(const ProcessName& target, const ProcessName& source) const {
   const auto make_endpoint = [&](const auto& process) {
     return Endpoint{apply_routes(routes, source, target.site, process.host), process.port};
@@ -92,6 +105,11 @@ Result<Endpoint> Config::find_endpoint(const ProcessName& target, const ProcessN
 std::string Config::get_etcd_client_url(const EtcdMemberConfig& member, const ProcessName& source) const {
   return "https://" +
          format_endpoint({apply_routes(routes, source, member.name, member.host), member.client_port});
+}
+
+std::string Config::get_etcd_peer_port_url(const EtcdMemberConfig& member, const ProcessName& source) const {
+  return "https://" +
+         format_endpoint({apply_routes(routes, source, member.name, member.host), member.peer_port});
 }
 
 }  // namespace redoguard

@@ -85,6 +85,10 @@ struct CredentialFiles {
   std::filesystem::path certificate;  // Valid as a TLS server and client for every configured host.
   std::filesystem::path key;
   std::filesystem::path users;
+  std::filesystem::path salt_secret;    // The first cluster secret, once that has been rotated.
+  std::filesystem::path backup_secret;  // Replaces all files but `authority_certificate` on a backup machine.
+
+  [[nodiscard]] bool is_backup_only() const;
 };
 
 [[nodiscard]] CredentialFiles make_credential_files(const std::filesystem::path& directory);
@@ -103,23 +107,31 @@ struct Config {
 
   std::string database_name = "redoguard";
   bool automatic_failover = true;
+  bool automatic_page_repair = true;
+  Duration failover_timeout = 1s;
+  Duration isolation_timeout{};  // 0 if unset.
   bool assisted_shipping = true;
-  uint64_t cache_size = 4 * kGibibyte;           // Per instance.
-  uint64_t redo_retention = UINT64_MAX;          // Per site. By default only the disk limits it.
-  uint64_t snapshot_retention = 16 * kGibibyte;  // Per site.
+  uint64_t cache_size = 4 * kGibibyte;       // Per instance.
+  uint64_t redo_retention = UINT64_MAX;      // Per site. By default only the disk limits it.
+  uint64_t snapshot_retention = UINT64_MAX;  // Per site. By default it grows with the free space.
   Duration checkpoint_interval = 30s;
   uint32_t session_threads = 4;
   uint32_t apply_threads = 4;
   uint32_t max_connections = 10000;
   bool client_tls = true;  // Without it only loopback clients can connect.
   bool tls_on_loopback = false;
+  std::filesystem::path export_key_file;  // Empty leaves exports unencrypted.
   std::string log_level = "info";
   Duration slow_transaction_threshold = 1s;
+  Duration row_lock_idle_timeout = 10s;
+  std::filesystem::path temporary_directory = "/var/tmp";
+  uint64_t temporary_file_limit = 256 * kGibibyte;  // Per instance.
 
   [[nodiscard]] Result<const SiteConfig*> find_site(std::string_view name) const;
   [[nodiscard]] Result<const InstanceConfig*> find_instance(const ProcessName& process) const;
   [[nodiscard]] Result<const EtcdMemberConfig*> find_etcd_member(std::string_view name) const;
   [[nodiscard]] std::vector<SiteTopology> get_topology() const;
+  [[nodiscard]] std::vector<std::string> list_site_names() const;
   // Where `source` reaches the internal port of `target`.
   [[nodiscard]] Result<Endpoint> find_endpoint(const ProcessName& target,
                                                const ProcessName& source = {}) const;
@@ -127,6 +139,9 @@ struct Config {
   // credentials.certificate and verify the member against credentials.authority_certificate.
   [[nodiscard]] std::string get_etcd_client_url(const EtcdMemberConfig& member,
                                                 const ProcessName& source = {}) const;
+  // For an instance, which need not reach `peer_host`.
+  [[nodiscard]] std::string get_etcd_peer_port_url(const EtcdMemberConfig& member,
+                                                   const ProcessName& source) const;
 };
 
 // Errors name the file, the line, the key and the value. Relative paths are relative to the file's directory.

@@ -5,6 +5,7 @@
 
 #include "platform/config/config.h"
 #include "platform/config/files.h"
+#include "platform/config/local_path.h"
 #include "platform/config/table_reader.h"
 
 namespace redoguard {
@@ -48,8 +49,12 @@ class ConfigParser {
     config_.credentials = make_credential_files(credentials_directory);
     root.read_strings("certificate_names", config_.certificate_names, kHostPattern,
                       "a host name or IP address, without a port");
+    root.read_path("export_key_file", config_.export_key_file);
     root.read_string("database_name", config_.database_name, kNamePattern, kNameExpectation);
     root.read_boolean("automatic_failover", config_.automatic_failover);
+    root.read_boolean("automatic_page_repair", config_.automatic_page_repair);
+    root.read_duration("failover_timeout", config_.failover_timeout, 250ms);
+    root.read_duration("isolation_timeout", config_.isolation_timeout, 2s);
     root.read_boolean("assisted_shipping", config_.assisted_shipping);
     root.read_size("cache_size", config_.cache_size, 4 * kMebibyte);
     root.read_size("snapshot_retention", config_.snapshot_retention, kMebibyte);
@@ -62,6 +67,9 @@ class ConfigParser {
     root.read_boolean("client_tls", config_.client_tls);
     root.read_boolean("tls_on_loopback", config_.tls_on_loopback);
     root.read_duration("slow_transaction_threshold", config_.slow_transaction_threshold, 1ms);
+    root.read_duration("row_lock_idle_timeout", config_.row_lock_idle_timeout, 100ms);
+    root.read_path("temporary_directory", config_.temporary_directory);
+    root.read_size("temporary_file_limit", config_.temporary_file_limit, kMebibyte);
     root.read_string("log_level", config_.log_level, "debug|info|warning|error",
                      "debug, info, warning or error");
   }
@@ -217,7 +225,9 @@ Result<Config> parse_config(std::string_view text, const std::filesystem::path& 
 }
 
 Result<Config> load_config(const std::filesystem::path& file) {
-  return read_small_file(file).and_then([&](const std::string& text) { return parse_config(text, file); });
+  return check_local_path(file.native())
+      .and_then([&] { return read_small_file(file); })
+      .and_then([&](const std::string& text) { return parse_config(text, file); });
 }
 
 }  // namespace redoguard

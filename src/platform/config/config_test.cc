@@ -101,6 +101,32 @@ TEST(ConfigTest, RefusesInconsistentEntries) {
   EXPECT_THAT(get_error("[sites.b]", "[sites.B]"), HasSubstr("sites.B: expected a name"));
 }
 
+TEST(ConfigTest, RefusesPathsThatOnlyAShellWouldExpand) {
+  for (const char* path : {"$HOME/storage", "${HOME}/storage", "/data/site-$SITE", "$(pwd)/storage"})
+    EXPECT_THAT(get_error("data/storage", path), HasSubstr("variables are not expanded"));
+  EXPECT_THAT(get_error("data/storage", "~/storage"), HasSubstr("without ~"));
+  EXPECT_EQ(get_error("data/storage", "/mnt/share$/storage"), "accepted");
+}
+
+TEST(ConfigTest, RefusesUrlsAsPaths) {
+  for (const char* path : {"s3://bucket/data", "file:///data", "s3:/bucket", "user@host:/data"}) {
+    EXPECT_THAT(get_error("data/storage", path), HasSubstr("is a URL"));
+    EXPECT_THAT(load_config(path).error().message, HasSubstr("is a URL"));
+  }
+  for (const char* path : {"./s3:/bucket", "/mnt/s3://bucket", "data-11:40/storage"})
+    EXPECT_EQ(get_error("data/storage", path), "accepted");
+}
+
+TEST(UnitsTest, AcceptsDaysAndRefusesUnitsThatCouldMeanMonths) {
+  EXPECT_EQ(parse_duration("30d"), 720h);
+  EXPECT_EQ(parse_duration("1m"), 60s);
+  EXPECT_EQ(parse_duration("1min"), 60s);
+  for (const char* text : {"1M", "1 M", "0.5M", "1Ms", "1mo", "1y"})
+    EXPECT_FALSE(parse_duration(text)) << text;
+  EXPECT_THAT(get_error("cache_size", "checkpoint_interval = \"1M\"\ncache_size"),
+              HasSubstr("expected a duration"));
+}
+
 TEST(UnitsTest, ParsesSizesAndDurations) {
   EXPECT_EQ(parse_size("1.5 GB"), 1536 * kMebibyte);
   EXPECT_EQ(parse_size(format_exact_size(1025 * kKibibyte)), 1025 * kKibibyte);

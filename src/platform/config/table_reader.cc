@@ -5,6 +5,7 @@
 #include <regex>
 #include <sstream>
 
+#include "platform/config/local_path.h"
 #include "platform/config/units.h"
 
 namespace redoguard {
@@ -75,6 +76,10 @@ void TableReader::read_path(const std::string& key, std::filesystem::path& value
   read_string(key, text, R"([^~\s\0]([^\0]*[^\s\0])?)",
               "an absolute path, or one relative to this file, without ~ or surrounding spaces");
   if (text.empty()) return;
+  if (const Result<> result = check_local_path(text); !result)
+    return reject_value(key, result.error().message);
+  if (std::regex_search(text, std::regex(R"(\$[\w{(])")))
+    return reject_value(key, "expected a path without $NAME, because variables are not expanded");
   value = (errors_.file.parent_path() / text).lexically_normal();
   if (!value.has_filename()) value = value.parent_path();
 }
@@ -95,8 +100,9 @@ void TableReader::read_duration(const std::string& key, Duration& value, Duratio
   if (node == nullptr) return;
   const auto duration = parse_duration(node->value_exact<std::string>().value_or(""));
   if (!duration || *duration < minimum) {
-    return reject_value(key,
-                        fmt::format("expected a duration with a unit, at least \"{}ms\"", minimum / 1ms));
+    return reject_value(
+        key, fmt::format("expected a duration with a unit (us, ms, s, min, h or d), at least \"{}ms\"",
+                         minimum / 1ms));
   }
   value = *duration;
 }

@@ -19,7 +19,6 @@ std::optional<uint64_t> parse_quantity(std::string_view text, const UnitTable& u
   if (error != std::errc() || !(number >= 0)) return std::nullopt;
   std::string unit_name(unit_begin, end);
   absl::StripAsciiWhitespace(&unit_name);
-  absl::AsciiStrToLower(&unit_name);
   if (number == 0 && unit_name.empty()) return 0;
   const auto unit = units.find(unit_name);
   if (unit == units.end() || number * unit->second > 0x1p62) return std::nullopt;
@@ -33,7 +32,7 @@ Result<uint64_t> parse_size(std::string_view text) {
                                    {"m", 0x1p20},  {"mb", 0x1p20},  {"mib", 0x1p20}, {"g", 0x1p30},
                                    {"gb", 0x1p30}, {"gib", 0x1p30}, {"t", 0x1p40},   {"tb", 0x1p40},
                                    {"tib", 0x1p40}};
-  if (const auto size = parse_quantity(text, kUnits)) return *size;
+  if (const auto size = parse_quantity(absl::AsciiStrToLower(std::string(text)), kUnits)) return *size;
   return make_error(ErrorCode::kInvalidArgument,
                     "invalid size \"{}\": expected a number and B, KiB, MiB, GiB or TiB, as in \"512MiB\"",
                     text);
@@ -48,11 +47,12 @@ std::string format_exact_size(uint64_t size) {
 }
 
 Result<Duration> parse_duration(std::string_view text) {
-  static const UnitTable kUnits = {{"us", 1e3}, {"ms", 1e6},   {"s", 1e9},
-                                   {"m", 60e9}, {"min", 60e9}, {"h", 3600e9}};
+  static const UnitTable kUnits = {{"us", 1e3},   {"ms", 1e6},   {"s", 1e9},    {"m", 60e9},
+                                   {"min", 60e9}, {"h", 3600e9}, {"d", 86400e9}};
   if (const auto nanoseconds = parse_quantity(text, kUnits)) return Duration(*nanoseconds);
   return make_error(ErrorCode::kInvalidArgument,
-                    "invalid duration \"{}\": expected a number and us, ms, s, m or h, as in \"300ms\"",
+                    "invalid duration \"{}\": expected a number and us, ms, s, min, h or d in lower case, as "
+                    "in \"300ms\" or \"30d\"",
                     text);
 }
 

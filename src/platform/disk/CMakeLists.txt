@@ -1,4 +1,4 @@
-redoguard_add_component(disk DEPENDS redoguard_runtime uring TEST_DEPENDS redoguard_io)
+redoguard_add_component(disk REPLACEABLE uring_disk.cc DEPENDS redoguard_files redoguard_runtime uring TEST_DEPENDS redoguard_io)
 
 if(REDOGUARD_TESTS)
   add_executable(storage_benchmark storage_benchmark_main.cc)

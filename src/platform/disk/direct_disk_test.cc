@@ -155,9 +155,10 @@ TEST(RingTest, KeepsDirectoryLockedAfterItsDescriptorIsClosed) {
   const std::unique_ptr<Directory> directory = Directory::open_directory(path).value();
   auto ring = Ring::create_ring(*directory, {});
   if (!ring) GTEST_SKIP() << ring.error().message;
-  // Drops the descriptor's reference to the lock, as the end of a process does.
+  // Drops the descriptors' references to the lock, as the end of a process does.
   const OwnedDescriptor unlocked(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  ASSERT_GE(dup2(unlocked.get_number(), directory->get_lock_descriptor()), 0);
+  for (const int descriptor : directory->get_lock().get_descriptors())
+    ASSERT_GE(dup2(unlocked.get_number(), descriptor), 0);
   EXPECT_FALSE(Directory::open_directory(path));
   ring->reset();
   EXPECT_TRUE(Directory::open_directory(path));

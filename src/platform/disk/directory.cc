@@ -1,13 +1,12 @@
 #include "platform/disk/directory.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
-#include <thread>
+#include "common/files/file_owner.h"
 
 namespace redoguard {
 namespace {
@@ -15,7 +14,6 @@ namespace {
 constexpr size_t kMaxOpenFileCount = 512;
 // The io_uring of a process that has ended holds the lock until the kernel has finished its requests.
 constexpr Duration kLockTimeout = 3s;
-constexpr Duration kLockRetryInterval = 5ms;
 constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;
 
 // Returns an error number, or 0.
@@ -51,7 +49,7 @@ int sync_with_ancestors(int descriptor) {
 // Checked before any file changes, because the earlier release refuses a migrated directory.
 bool lacks_hole_punching(int descriptor) {
   constexpr const char* kProbeFileName = "hole-probe";
-  const OwnedDescriptor file(openat(descriptor, kProbeFileName, O_WRONLY | O_CREAT | O_CLOEXEC, S_IWUSR));
+  const OwnedDescriptor file = open_private_file(descriptor, kProbeFileName, O_WRONLY | O_CREAT);
   unlinkat(descriptor, kProbeFileName, 0);
   return fallocate(file.get_number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kDiskBlockSize) != 0 &&
          errno == EOPNOTSUPP;
@@ -62,30 +60,24 @@ bool lacks_hole_punching(int descriptor) {
 using enum DiskOperation;
 
 Result<std::unique_ptr<Directory>> Directory::open_directory(const std::filesystem::path& path) {
-  std::error_code error;
-  if (std::filesystem::create_directories(path, error)) {
-    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
-  }
-  const int descriptor = error ? -1 : open(path.c_str(), kDirectoryFlags);
-  if (descriptor < 0) {
+  if (Result<> result = create_private_directory(path); !result) return tl::unexpected(result.error());
+  OwnedDescriptor descriptor(open(path.c_str(), kDirectoryFlags));
+  if (!descriptor.is_open()) {
     return make_error(ErrorCode::kIoError, "cannot open directory={}: {}", path.string(),
-                      error ? error.message() : std::system_category().message(errno));
+                      std::system_category().message(errno));
   }
-  auto directory = std::make_unique<Directory>(path, descriptor);
-  for (Duration waited{}; flock(descriptor, LOCK_EX | LOCK_NB) != 0; waited += kLockRetryInterval) {
-    if (errno != EWOULDBLOCK) return directory->make_system_error("flock", ".", errno);
-    if (waited >= kLockTimeout) {
-      return make_error(ErrorCode::kConflict, "another storage process uses directory={}", path.string());
-    }
-    std::this_thread::sleep_for(kLockRetryInterval);
-  }
-  if (lacks_hole_punching(descriptor)) {
+  if (lacks_hole_punching(descriptor.get_number())) {
     return make_error(
         ErrorCode::kInvalidArgument,
         "the file system of directory={} cannot punch holes; use one that can, such as ext4 or XFS",
         path.string());
   }
-  if (const int error_number = sync_with_ancestors(descriptor))
+  Result<DirectoryLock> lock = DirectoryLock::acquire_lock(path, DirectoryLock::Mode::kWrite, kLockTimeout);
+  if (!lock && lock.error().code == ErrorCode::kConflict)
+    return make_error(ErrorCode::kConflict, "another storage process uses directory={}", path.string());
+  if (!lock) return tl::unexpected(lock.error());
+  auto directory = std::make_unique<Directory>(path, std::move(descriptor), std::move(*lock));
+  if (const int error_number = sync_with_ancestors(directory->descriptor_.get_number()))
     return directory->make_system_error("fsync", ".", error_number);
   if (Result<> result = directory->drop_cached_bytes(); !result) return tl::unexpected(result.error());
   return directory;
@@ -206,8 +198,7 @@ Result<DiskResponse> Directory::transfer_bytes(const DiskRequest& request, char*
 Result<DiskResponse> Directory::change_size(const DiskRequest& request) {
   const std::string& name = request.file_name;
   const bool is_new = faccessat(descriptor_.get_number(), name.c_str(), F_OK, 0) != 0;
-  const OwnedDescriptor file(
-      openat(descriptor_.get_number(), name.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  const OwnedDescriptor file = open_private_file(descriptor_.get_number(), name.c_str(), O_RDWR | O_CREAT);
   if (file.get_number() < 0) return make_system_error("create", name, errno);
   if (is_new) {
     if (Result<DiskResponse> result = sync_directory(); !result) return result;
@@ -277,7 +268,8 @@ Result<DiskResponse> Directory::list_files() const {
        entry.increment(error)) {
     std::error_code size_error;  // Subdirectories, and files that are being removed, are left out.
     const uint64_t size = entry->file_size(size_error);
-    if (!size_error) response.files.push_back({entry->path().filename(), size});
+    if (!size_error && entry->path().filename() != kLockFileName)
+      response.files.push_back({entry->path().filename(), size});
   }
   if (error) return make_system_error("list", ".", error.value());
   std::ranges::sort(response.files, {}, &DiskFile::name);

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <thread>
 
-#include "common/fiber/owned_descriptor.h"
+#include "common/files/directory_lock.h"
 #include "common/runtime/disk.h"
 
 namespace redoguard {
@@ -16,10 +16,10 @@ class Directory {
  public:
   // Creates the directory if it is absent. kConflict if another process has it open.
   [[nodiscard]] static Result<std::unique_ptr<Directory>> open_directory(const std::filesystem::path& path);
-  Directory(std::filesystem::path path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
+  Directory(std::filesystem::path path, OwnedDescriptor descriptor, DirectoryLock lock)
+      : path_(std::move(path)), descriptor_(std::move(descriptor)), lock_(std::move(lock)) {}
 
-  // The lock lasts as long as any reference to this open file.
-  [[nodiscard]] int get_lock_descriptor() const { return descriptor_.get_number(); }
+  [[nodiscard]] const DirectoryLock& get_lock() const { return lock_; }
   // Opens for direct I/O, where the file system supports it.
   [[nodiscard]] Result<std::shared_ptr<OwnedDescriptor>> open_file(const std::string& name);
   // Returns a descriptor that no other thread gets. Linux reports a failed writeback once per descriptor, so
@@ -46,6 +46,7 @@ class Directory {
 
   const std::filesystem::path path_;
   const OwnedDescriptor descriptor_;
+  const DirectoryLock lock_;
   std::mutex mutex_;
   absl::flat_hash_map<std::pair<std::string, std::thread::id>, std::shared_ptr<OwnedDescriptor>> open_files_;
 };

@@ -23,8 +23,8 @@ void DiskJob::complete_job(Result<DiskResponse> response) {
 Result<> initialize_ring(io_uring& ring, const Directory& directory) {
   int error_number = -io_uring_queue_init(kRingEntryCount, &ring, 0);
   if (error_number == 0) {
-    const int lock_descriptor = directory.get_lock_descriptor();
-    error_number = -io_uring_register_files(&ring, &lock_descriptor, 1);
+    const auto lock_descriptors = directory.get_lock().get_descriptors();
+    error_number = -io_uring_register_files(&ring, lock_descriptors.data(), lock_descriptors.size());
     if (error_number == 0) return {};
     io_uring_queue_exit(&ring);
   }

@@ -144,7 +144,9 @@ class BenchmarkSite {
       RpcClient& client = redo_clients_.front();
       client.send_request(WriteCheckpoint{view_.applier.token, {{}, tails_}}, kTimeout, check_response);
       const RedoOffset released_offset{options_.recycles_segments ? UINT64_MAX : 0};
-      client.send_request(ReleaseRedo{std::vector(kStreamCount, released_offset)}, kTimeout, check_response);
+      client.send_request(
+          StoreHold{{kStandbyHoldOwner, HoldPriority::kStandby, std::vector(kStreamCount, released_offset)}},
+          kTimeout, check_response);
     }
     redo_timer_->start_after(start_time_ + append_count_ * spacing - now);
   }

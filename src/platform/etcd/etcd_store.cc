@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "platform/etcd/gateway_format.h"
+#include "platform/etcd/election_request.h"
 #include "platform/etcd/hedge_policy.h"
 #include "platform/etcd/https_client.h"
 
@@ -26,9 +26,13 @@ constexpr size_t kMaxPendingCount = 8;
 // The nearest member becomes the preferred one again after this long.
 constexpr Duration kPreferenceDuration = 3s;
 constexpr Duration kLeaderCheckInterval = 1s;
-// After a transfer request, the target is polled this often until it leads.
+// After a transfer request, the target is polled this often until its leader has changed.
 constexpr Duration kTransferPollInterval = 30ms;
 constexpr Duration kTransferTimeout = 2s;
+// A leader that serves no read for this long after a transfer request is replaced by an election.
+constexpr Duration kTransferProbeTimeout = 400ms;
+// A requested election is lost if it has no result after this long plus two round trips.
+constexpr Duration kElectionCheckDelay = 200ms;
 // A process that probes the members keeps a connection to each open for a transfer, with a request this
 // often.
 constexpr Duration kLeaderKeepaliveInterval = 30s;
@@ -41,6 +45,7 @@ class EtcdStore final : public ConfigurationStore {
     for (const EtcdMemberConfig& member : config.etcd_members) {
       if (member.name == source.site) nearest_member_ = members_.size();
       members_.push_back({member.name, config.get_etcd_client_url(member, source),
+                          config.get_etcd_peer_port_url(member, source),
                           std::make_unique<HttpsClient>(config.credentials, kMinHttpTimeout)});
     }
   }
@@ -96,24 +101,29 @@ class EtcdStore final : public ConfigurationStore {
     // A periodic check would occupy the connection on which a transfer leaves that site.
     HttpsClient& client = std::exchange(leader_site_, site) == site ? *member->client : leader_client_;
     leader_check_time_ = loop_.get_time() + kLeaderCheckInterval;
-    post_request(client, member->url + "/v3/maintenance/status", "{}", kLeaderCheckInterval,
-                 [this, member, site, on_finished](const Result<std::string>& body) {
-                   const Result<EtcdMemberStatus> status = body.and_then(parse_member_status);
-                   if (!status || status->leader_id.empty() || status->leader_id == status->member_id)
-                     return on_finished();
-                   transfer_leadership(site, status->member_id, on_finished);
-                   poll_transfer(member - members_.begin(), loop_.get_time() + kTransferTimeout);
-                 });
+    const auto handle_status = [=, this, deadline = leader_check_time_](const Result<std::string>& body) {
+      const Result<EtcdMemberStatus> status = body.and_then(parse_member_status);
+      // A late response would move the leader back to the slow member that it has just left.
+      const bool is_outdated = site != leader_site_ || loop_.get_time() >= deadline;
+      if (is_outdated || !status || !status->is_follower()) return on_finished();
+      const size_t target = member - members_.begin();
+      transfer_leadership(site, status->member_id, on_finished);
+      poll_transfer(target, status->leader_id, loop_.get_time() + kTransferTimeout);
+      replace_slow_leader(target, *status);
+    };
+    post_request(client, member->url + "/v3/maintenance/status", "{}", kLeaderCheckInterval, handle_status);
   }
 
  private:
   struct Member {
     std::string name;
     std::string url;
+    std::string peer_url;
     std::unique_ptr<HttpsClient>
         client;                // Its own, so that its handshakes delay no answer of another member.
     size_t pending_count = 0;  // Includes requests that have outlived their transaction.
     TimePoint keepalive_time;
+    EtcdMemberStatus last_status;  // From the last probe that it answered.
   };
   struct Request {
     std::string body;
@@ -210,6 +220,7 @@ class EtcdStore final : public ConfigurationStore {
     const Result<EtcdMemberStatus> status = body.and_then(parse_member_status);
     StoreMemberStatus& result = probe.statuses[member];
     result.is_reachable = status.has_value();
+    if (status) members_[member].last_status = *status;
     if (!status && status.error().code != ErrorCode::kTimeout) members_[member].keepalive_time = {};
     result.is_current_voter = status && status->is_current_voter;
     if (result.is_current_voter) {
@@ -239,11 +250,12 @@ class EtcdStore final : public ConfigurationStore {
   }
 
   // The old leader has dropped the pending writes, and its slow link delays the response to the transfer.
-  void poll_transfer(size_t member, TimePoint deadline) {
+  void poll_transfer(size_t member, const std::string& old_leader_id, TimePoint deadline) {
     const auto handle_status = [=, this](const Result<std::string>& body) {
       const Result<EtcdMemberStatus> status = body.and_then(parse_member_status);
       if (!status || members_[member].name != leader_site_ || loop_.get_time() >= deadline) return;
-      if (status->leader_id != status->member_id) return poll_transfer(member, deadline);
+      if (status->leader_id.empty() || status->leader_id == old_leader_id)
+        return poll_transfer(member, old_leader_id, deadline);
       prefer_member(member);
       for (const auto& [request_id, request] : requests_) {
         if (members_[member].pending_count < kMaxPendingCount) send_request(request_id, member);
@@ -280,6 +292,44 @@ class EtcdStore final : public ConfigurationStore {
     }
   }
 
+  // A leader abandons a transfer if its round trip to the target exceeds the election timeout, but its
+  // heartbeats still prevent an election.
+  void replace_slow_leader(size_t target, const EtcdMemberStatus& target_status) {
+    probe_members(kTransferProbeTimeout, [=, this](const std::vector<StoreMemberStatus>& statuses) {
+      if (members_[target].name != leader_site_ || !needs_election(statuses, leader_site_)) return;
+      // A candidate loses if an entry reaches a voter before its vote request, so the nearest one is best.
+      const Member& nearest = members_[nearest_member_];
+      if (statuses[nearest_member_].is_current_voter && nearest.last_status.is_follower() &&
+          nearest.last_status.raft_term == target_status.raft_term) {
+        request_election(nearest, nearest.last_status);
+        election_timer_ = loop_.create_timer([=, this] { repeat_lost_election(target, target_status); });
+        return election_timer_->start_after(kElectionCheckDelay + 2 * statuses[target].round_trip);
+      }
+      request_election(members_[target], target_status);
+    });
+  }
+
+  // A target that has refused its vote has the longer log, and is in the candidate's term.
+  void repeat_lost_election(size_t target, EtcdMemberStatus target_status) {
+    ++target_status.raft_term;
+    post_request(leader_client_, members_[target].url + "/v3/maintenance/status", "{}", kLeaderCheckInterval,
+                 [=, this](const Result<std::string>& body) {
+                   const Result<EtcdMemberStatus> status = body.and_then(parse_member_status);
+                   if (status && status->leader_id.empty()) request_election(members_[target], target_status);
+                 });
+  }
+
+  void request_election(const Member& candidate, const EtcdMemberStatus& status) {
+    const auto log_outcome = [site = candidate.name](const Result<std::string>& response) {
+      if (response) return spdlog::info("requested an etcd election: site={}", site);
+      spdlog::warn("cannot request an etcd election: site={}: {}", site, response.error().message);
+    };
+    const Result<ElectionRequest> request = format_election_request(status);
+    if (!request) return log_outcome(tl::unexpected(request.error()));
+    leader_client_.post_request(candidate.peer_url + "/raft", request->header_lines, request->body,
+                                kLeaderCheckInterval, log_outcome);
+  }
+
   EventLoop& loop_;
   std::vector<Member> members_;
   size_t nearest_member_ = 0;
@@ -288,6 +338,7 @@ class EtcdStore final : public ConfigurationStore {
   std::string leader_site_;
   TimePoint leader_check_time_;
   std::unique_ptr<Timer> transfer_timer_;
+  std::unique_ptr<Timer> election_timer_;
   HedgePolicy hedge_policy_;
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Request> requests_;

@@ -66,10 +66,17 @@ Result<StoreResponse> parse_transaction_response(std::string_view body,
 Result<EtcdMemberStatus> parse_member_status(std::string_view body) {
   try {
     const Json json = Json::parse(body);
+    uint64_t raft_term = 0;
+    if (!absl::SimpleAtoi(json.value("raftTerm", "0"), &raft_term))
+      return make_format_error("malformed raftTerm");
     // `errors` lists the alarms, under which etcd refuses writes.
     return EtcdMemberStatus{
-        json.at("header").at("member_id").get<std::string>(), json.value("leader", ""),
-        json.contains("leader") && !json.value("isLearner", false) && !json.contains("errors")};
+        json.at("header").at("member_id").get<std::string>(),
+        json.value("leader", ""),
+        json.contains("leader") && !json.value("isLearner", false) && !json.contains("errors"),
+        json.at("header").value("cluster_id", ""),
+        raft_term,
+        json.value("version", "")};
   } catch (const Json::exception& exception) {
     return make_format_error(exception.what());
   }

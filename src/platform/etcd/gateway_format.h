@@ -16,6 +16,11 @@ struct EtcdMemberStatus {
   std::string member_id;
   std::string leader_id;  // Empty if there is no leader.
   bool is_current_voter = false;
+  std::string cluster_id;
+  uint64_t raft_term = 0;
+  std::string version;
+
+  [[nodiscard]] bool is_follower() const { return !leader_id.empty() && leader_id != member_id; }
 };
 
 [[nodiscard]] Result<EtcdMemberStatus> parse_member_status(std::string_view body);

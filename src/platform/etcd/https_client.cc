@@ -59,6 +59,15 @@ curl_slist* create_resolve_list(const std::string& url) {
   return curl_slist_append(nullptr, entry.c_str());
 }
 
+// A member without a leader holds a request for 6 s. With Grpc-Timeout its gateway returns an error after
+// `server_timeout`, so the connection stays open.
+curl_slist* create_headers(const std::vector<std::string>& header_lines, Duration server_timeout) {
+  // Without the empty Expect header, libcurl spends a round trip before a large body.
+  curl_slist* headers = curl_slist_append(nullptr, "Expect:");
+  for (const std::string& line : header_lines) headers = curl_slist_append(headers, line.c_str());
+  return curl_slist_append(headers, fmt::format("Grpc-Timeout: {}m", server_timeout / 1ms + 1).c_str());
+}
+
 }  // namespace
 
 HttpsClient::HttpsClient(CredentialFiles credentials, Duration min_transfer_timeout)
@@ -67,8 +76,6 @@ HttpsClient::HttpsClient(CredentialFiles credentials, Duration min_transfer_time
   multi_handle_ = curl_multi_init();
   REDOGUARD_CHECK(initialization == CURLE_OK && multi_handle_ != nullptr);
   curl_multi_setopt(multi_handle_, CURLMOPT_MAXCONNECTS, kMaxCachedConnectionCount);
-  // Without the empty Expect header, libcurl spends a round trip before a large body.
-  headers_ = curl_slist_append(curl_slist_append(nullptr, "Content-Type: application/json"), "Expect:");
   thread_ = std::thread([this] { run_transfers(); });
 }
 
@@ -86,13 +93,14 @@ HttpsClient::~HttpsClient() {
     }
   }
   curl_multi_cleanup(multi_handle_);
-  curl_slist_free_all(headers_);
 }
 
-void HttpsClient::post_json(std::string url, std::string body, Duration timeout, Callback callback) {
+void HttpsClient::post_request(std::string url, std::vector<std::string> header_lines, std::string body,
+                               Duration timeout, Callback callback) {
   {
     const std::lock_guard lock(mutex_);
-    submissions_.push_back({std::move(url), std::move(body), Clock::now() + timeout, std::move(callback)});
+    submissions_.push_back({std::move(url), std::move(header_lines), std::move(body), Clock::now() + timeout,
+                            std::move(callback)});
   }
   curl_multi_wakeup(multi_handle_);
 }
@@ -165,9 +173,13 @@ void HttpsClient::start_transfer(Server& server, Transfer transfer) {
   stored.resolve_list.reset(create_resolve_list(stored.url), curl_slist_free_all);
   curl_easy_setopt(handle, CURLOPT_RESOLVE, stored.resolve_list.get());
   curl_easy_setopt(handle, CURLOPT_POSTFIELDS, stored.request_body.c_str());
-  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers_);
+  const Duration remaining_time = stored.deadline - Clock::now();
+  stored.headers.reset(
+      create_headers(stored.header_lines, std::max(remaining_time, min_transfer_timeout_ / 2)),
+      curl_slist_free_all);
+  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, stored.headers.get());
   curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
-  const Duration timeout = std::max(stored.deadline - Clock::now(), min_transfer_timeout_);
+  const Duration timeout = std::max(remaining_time, min_transfer_timeout_);
   // A timeout of 0 would mean none.
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, std::max<long>(timeout / 1ms, 1));
   curl_easy_setopt(handle, CURLOPT_MAXAGE_CONN, kMaxIdleConnectionSeconds);
@@ -179,6 +191,7 @@ void HttpsClient::start_transfer(Server& server, Transfer transfer) {
   curl_easy_setopt(handle, CURLOPT_NOPROXY, "*");
   curl_easy_setopt(handle, CURLOPT_CAINFO, credentials_.authority_certificate.c_str());
   curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+  curl_easy_setopt(handle, CURLOPT_CA_CACHE_TIMEOUT, 0L);  // `rotate-ca` changes the file.
   curl_easy_setopt(handle, CURLOPT_SSL_VERIFYPEER, 1L);
   curl_easy_setopt(handle, CURLOPT_SSL_VERIFYHOST, 2L);
   curl_easy_setopt(handle, CURLOPT_SSLCERT, credentials_.certificate.c_str());
@@ -205,7 +218,7 @@ void HttpsClient::finish_transfers() {
       transfer.callback(
           make_error(code == CURLE_OPERATION_TIMEDOUT ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
                      "{}: url={}", curl_easy_strerror(code), transfer.url));
-    } else if (status != 200) {
+    } else if (status != 200 && status != 204) {
       transfer.callback(make_error(ErrorCode::kUnavailable, "HTTP status {}: url={} body={:.200}", status,
                                    transfer.url, transfer.response_body));
     } else {

@@ -1,5 +1,5 @@
 find_package(OpenSSL REQUIRED GLOBAL)
-redoguard_add_component(io DEPENDS redoguard_config OpenSSL::SSL)
+redoguard_add_component(io DEPENDS redoguard_config redoguard_tls lz4 OpenSSL::SSL)
 target_compile_definitions(redoguard_io PUBLIC ASIO_NO_DEPRECATED)
 
 if(REDOGUARD_TESTS)

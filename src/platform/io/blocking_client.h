@@ -46,6 +46,17 @@ class BlockingClient {
     return start_request(address, std::move(request), timeout).get();
   }
 
+  // Returns when `function` has run on the loop of the connections.
+  void run_on_loop(const std::function<void(EventLoop&)>& function) {
+    auto completion = std::make_shared<std::promise<void>>();
+    const std::future<void> future = completion->get_future();
+    loop_.post_task([this, &function, completion] {
+      function(loop_);
+      completion->set_value();
+    });
+    future.wait();
+  }
+
  private:
   std::unique_ptr<IoRuntime> runtime_;
   EventLoop& loop_;

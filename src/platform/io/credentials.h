@@ -9,5 +9,11 @@ namespace redoguard {
 [[nodiscard]] Result<bool> create_credentials(const Config& config);
 // Signs a new node certificate for the hosts of `config`, with the existing authority and node key.
 [[nodiscard]] Result<> renew_certificate(const Config& config);
+// Writes ca.crt and backup.secret to `directory`.
+[[nodiscard]] Result<> create_backup_credentials(const CredentialFiles& source,
+                                                 const std::filesystem::path& directory);
+[[nodiscard]] std::string generate_secret();
+// The key from which the salts of unknown users derive. A change of it would reveal which users exist.
+[[nodiscard]] Result<std::string> read_salt_secret(const CredentialFiles& files);
 
 }  // namespace redoguard

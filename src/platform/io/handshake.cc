@@ -1,25 +1,22 @@
 #include "platform/io/handshake.h"
 
-#include <openssl/hmac.h>
 #include <openssl/rand.h>
+#include <poll.h>
 
 #include <asio/read.hpp>
 #include <asio/write.hpp>
 
 #include "common/base/check.h"
-#include "platform/config/files.h"
 
 namespace redoguard {
 namespace {
 
-using Proof = std::array<unsigned char, 32>;
-
-constexpr size_t kMinSecretSize = 32;
-
 struct Challenge {
   Nonce nonce{};
-  Proof server_proof{};
+  ClusterVersionRange versions;
+  std::array<Digest, kMaxSecretCount> server_proofs{};  // One for each secret.
 };
+static_assert(std::has_unique_object_representations_v<Challenge>);
 
 Nonce generate_nonce() {
   Nonce nonce;
@@ -27,12 +24,21 @@ Nonce generate_nonce() {
   return nonce;
 }
 
+// All commits of a site wait for the other connections of an instance that joins. These services get more
+// than half of its connections, and carry redo only when a direct link has failed.
+bool has_low_priority(Service service) { return service == Service::kRelay || service == Service::kReceiver; }
+
 }  // namespace
 
 class Authenticator::Handshake : public std::enable_shared_from_this<Handshake> {
  public:
-  Handshake(Authenticator& authenticator, SocketStream& stream, const Hello& hello, Callback callback)
-      : authenticator_(authenticator), stream_(stream), hello_(hello), callback_(std::move(callback)) {}
+  Handshake(std::shared_ptr<LoadedCredentials> credentials, SocketStream& stream, const Hello& hello,
+            IdleTaskQueue& idle_tasks, Callback callback)
+      : credentials_(std::move(credentials)),
+        stream_(stream),
+        hello_(hello),
+        idle_tasks_(idle_tasks),
+        callback_(std::move(callback)) {}
 
   void run_client() {
     write_object(hello_, [this] {
@@ -42,10 +48,16 @@ class Authenticator::Handshake : public std::enable_shared_from_this<Handshake> 
 
   void run_server() {
     challenge_.nonce = generate_nonce();
-    challenge_.server_proof = compute_proof("server");
+    challenge_.versions = get_process_versions().get_range();
+    challenge_.server_proofs = {compute_proof(get_secrets().front(), "server"),
+                                compute_proof(get_secrets().back(), "server")};
     start_tls(true, [this] {
       write_object(challenge_, [this] {
-        read_object(client_proof_, [this] { callback_(check_proof(client_proof_, "client")); });
+        read_object(client_proof_, [this] {
+          callback_(find_secret({&client_proof_, 1}, "client").and_then([this](const std::string*) {
+            return check_versions(challenge_.versions, hello_.versions);
+          }));
+        });
       });
     });
   }
@@ -108,9 +120,29 @@ class Authenticator::Handshake : public std::enable_shared_from_this<Handshake> 
     std::error_code error;
     stream_.socket.non_blocking(true, error);
     if (error) return fail_handshake({ErrorCode::kUnavailable, error.message()});
-    stream_.tls = std::make_unique<TlsSession>(authenticator_.tls_context_.native_handle(),
-                                               stream_.socket.native_handle(), is_server);
-    continue_tls(next_step);
+    asio::ssl::context& context =
+        is_server && hello_.is_backup != 0 ? credentials_->backup_server_context : credentials_->tls_context;
+    stream_.tls =
+        std::make_unique<TlsSession>(context.native_handle(), stream_.socket.native_handle(), is_server);
+    if (!is_server) return schedule_tls_step(next_step);
+    wait_for_input([this, next_step] { schedule_first_server_step(next_step); });
+  }
+
+  // An overloaded server that advanced all handshakes in turns, or the oldest first, would complete none
+  // before its client's timeout. So started handshakes come first, and then the newest client.
+  void schedule_first_server_step(const Step& next_step) {
+    const auto position = has_low_priority(hello_.service) ? idle_tasks_.end() : idle_tasks_.begin();
+    idle_tasks_.emplace(position, [self = shared_from_this(), next_step] {
+      pollfd request{.fd = self->stream_.socket.native_handle(), .events = POLLRDHUP};
+      if (::poll(&request, 1, 0) > 0)
+        return self->fail_handshake({ErrorCode::kUnavailable, "connection closed"});
+      self->continue_tls(next_step);
+    });
+  }
+
+  void schedule_tls_step(const Step& next_step) {
+    if (!has_low_priority(hello_.service)) return continue_tls(next_step);
+    idle_tasks_.emplace_back([self = shared_from_this(), next_step] { self->continue_tls(next_step); });
   }
 
   void continue_tls(const Step& next_step) {
@@ -118,38 +150,58 @@ class Authenticator::Handshake : public std::enable_shared_from_this<Handshake> 
     write_tls_output([this, next_step, is_complete = stream_.tls->continue_handshake()] {
       if (!is_complete) return fail_handshake(is_complete.error());
       if (*is_complete) return next_step();
-      wait_for_input([this, next_step] { continue_tls(next_step); });
+      wait_for_input([this, next_step] { schedule_tls_step(next_step); });
     });
   }
 
+  // The versions are checked after the proofs, so that both ends can log the reason of a refusal.
   void answer_challenge() {
-    if (auto result = check_proof(challenge_.server_proof, "server"); !result) return callback_(result);
-    client_proof_ = compute_proof("client");
-    write_object(client_proof_, [this] { callback_({}); });
+    const Result<const std::string*> secret = find_secret(challenge_.server_proofs, "server");
+    if (!secret) return callback_(tl::unexpected(secret.error()));
+    client_proof_ = compute_proof(**secret, "client");
+    write_object(client_proof_, [this] { callback_(check_versions(hello_.versions, challenge_.versions)); });
+  }
+
+  [[nodiscard]] Result<> check_versions(const ClusterVersionRange& own,
+                                        const ClusterVersionRange& peer) const {
+    if (hello_.is_same_site == 0 || own.newest == peer.newest) return check_peer_versions(own, peer);
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the processes of a site must run one release: this one supports cluster version {}, "
+                      "and the peer {}",
+                      own.newest, peer.newest);
+  }
+
+  [[nodiscard]] const std::vector<std::string>& get_secrets() const {
+    return hello_.is_backup != 0 ? credentials_->backup_secrets : credentials_->cluster_secrets;
   }
 
   // `role` prevents reflection; the hello binds the proof to one process, service and TLS choice.
-  [[nodiscard]] Proof compute_proof(std::string_view role) const {
-    const Bytes input =
-        Bytes(role).append(get_object_bytes(hello_)).append(get_object_bytes(challenge_.nonce));
-    const std::string& secret = authenticator_.secret_;
-    Proof proof;
-    REDOGUARD_CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(),
-                         reinterpret_cast<const unsigned char*>(input.data()), input.size(), proof.data(),
-                         nullptr) != nullptr);
-    return proof;
+  [[nodiscard]] Digest compute_proof(const std::string& secret, std::string_view role) const {
+    return compute_hmac(secret, Bytes(role)
+                                    .append(get_object_bytes(hello_))
+                                    .append(get_object_bytes(challenge_.nonce))
+                                    .append(get_object_bytes(challenge_.versions)));
   }
 
-  [[nodiscard]] Result<> check_proof(const Proof& proof, std::string_view role) const {
-    if (CRYPTO_memcmp(proof.data(), compute_proof(role).data(), proof.size()) == 0) return {};
-    return make_error(ErrorCode::kInvalidArgument, "the {} has a different cluster.secret", role);
+  // Returns an own secret with which the peer has computed one of `proofs`.
+  [[nodiscard]] Result<const std::string*> find_secret(std::span<const Digest> proofs,
+                                                       std::string_view role) const {
+    for (const std::string& secret : get_secrets()) {
+      const Digest expected = compute_proof(secret, role);
+      for (const Digest& proof : proofs) {
+        if (CRYPTO_memcmp(proof.data(), expected.data(), proof.size()) == 0) return &secret;
+      }
+    }
+    return make_error(ErrorCode::kInvalidArgument, "the {} has a different {}.secret", role,
+                      hello_.is_backup != 0 ? "backup" : "cluster");
   }
 
-  Authenticator& authenticator_;
+  const std::shared_ptr<LoadedCredentials> credentials_;
   SocketStream& stream_;
   Hello hello_;
+  IdleTaskQueue& idle_tasks_;
   Challenge challenge_;
-  Proof client_proof_{};
+  Digest client_proof_{};
   Callback callback_;
 };
 
@@ -160,46 +212,39 @@ Hello make_hello(const ProcessName& target, Service service) {
 }
 
 Result<std::unique_ptr<Authenticator>> Authenticator::load_credentials(const Config& config) {
-  const CredentialFiles& files = config.credentials;
-  auto secret = read_private_file(files.cluster_secret);
-  if (!secret && secret.error().code == ErrorCode::kNotFound) {
-    secret.error().message += "; run `redoguard init --credentials-only` once and copy its directory here";
-  }
-  if (!secret) return tl::unexpected(secret.error());
-  if (secret->size() < kMinSecretSize) {
-    return make_error(ErrorCode::kCorruption, "{} has {} bytes; expected at least {}",
-                      files.cluster_secret.string(), secret->size(), kMinSecretSize);
-  }
-  const auto key = read_private_file(files.key);
-  if (!key) return tl::unexpected(key.error());
-
   auto authenticator = std::make_unique<Authenticator>();
-  authenticator->secret_ = std::move(*secret);
+  authenticator->files_ = config.credentials;
   authenticator->uses_tls_on_loopback_ = config.tls_on_loopback;
-  asio::ssl::context& context = authenticator->tls_context_;
-  try {
-    context.load_verify_file(files.authority_certificate);
-    context.use_certificate_chain_file(files.certificate);
-    context.use_private_key(asio::buffer(*key), asio::ssl::context::pem);
-  } catch (const std::system_error& error) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot load the TLS files in {}: {}",
-                      files.directory.string(), error.what());
-  }
-  context.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
-  SSL_CTX_set_num_tickets(context.native_handle(), 0);
-  SSL_CTX_set_ciphersuites(context.native_handle(), "TLS_AES_128_GCM_SHA256");
-  return authenticator;
+  return authenticator->reload_credentials().map([&] { return std::move(authenticator); });
 }
 
-void Authenticator::authenticate_to_server(SocketStream& stream, Hello hello, Callback callback) {
+Result<> Authenticator::reload_credentials() {
+  return read_credentials(files_).map([this](std::shared_ptr<LoadedCredentials> credentials) {
+    const std::lock_guard lock(mutex_);
+    credentials_ = std::move(credentials);
+  });
+}
+
+std::shared_ptr<LoadedCredentials> Authenticator::get_credentials() const {
+  const std::lock_guard lock(mutex_);
+  return credentials_;
+}
+
+void Authenticator::authenticate_to_server(SocketStream& stream, Hello hello, IdleTaskQueue& idle_tasks,
+                                           Callback callback) {
   std::error_code error;
   hello.uses_tls = requires_tls(stream.socket.remote_endpoint(error).address()) ? 1 : 0;
+  std::shared_ptr<LoadedCredentials> credentials = get_credentials();
+  hello.is_backup = credentials->is_backup_only() ? 1 : 0;
   hello.nonce = generate_nonce();
-  std::make_shared<Handshake>(*this, stream, hello, std::move(callback))->run_client();
+  std::make_shared<Handshake>(std::move(credentials), stream, hello, idle_tasks, std::move(callback))
+      ->run_client();
 }
 
-void Authenticator::authenticate_client(SocketStream& stream, const Hello& hello, Callback callback) {
-  std::make_shared<Handshake>(*this, stream, hello, std::move(callback))->run_server();
+void Authenticator::authenticate_client(SocketStream& stream, const Hello& hello, IdleTaskQueue& idle_tasks,
+                                        Callback callback) {
+  std::make_shared<Handshake>(get_credentials(), stream, hello, idle_tasks, std::move(callback))
+      ->run_server();
 }
 
 Result<> Authenticator::check_hello(const Hello& hello, const ProcessName& process,
@@ -207,9 +252,9 @@ Result<> Authenticator::check_hello(const Hello& hello, const ProcessName& proce
   if (hello.magic != Hello::kMagic) {
     return make_error(ErrorCode::kInvalidArgument, "the client does not speak the internal protocol");
   }
-  if (hello.version != Hello::kVersion) {
-    return make_error(ErrorCode::kInvalidArgument, "protocol version={} expected={}", hello.version,
-                      Hello::kVersion);
+  if (hello.versions.oldest < kFirstClusterVersion) {
+    return make_error(ErrorCode::kInvalidArgument, "protocol version={} expected at least {}",
+                      hello.versions.oldest, kFirstClusterVersion);
   }
   if (hello.target != make_hello(process, hello.service).target) {
     return make_error(ErrorCode::kInvalidArgument, "the client expects a process other than {}",

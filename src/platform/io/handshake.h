@@ -2,26 +2,29 @@
 
 // Connection setup; README.md has the sequence.
 
-#include <asio/ssl/context.hpp>
+#include <mutex>
 
 #include "common/runtime/runtime.h"
 #include "platform/config/config.h"
+#include "platform/io/context_thread.h"
+#include "platform/io/loaded_credentials.h"
 #include "platform/io/socket_stream.h"
 
 namespace redoguard {
 
 using Nonce = std::array<unsigned char, 32>;
 
-// The first bytes that a client sends, never encrypted.
+// The first bytes that a client sends, never encrypted. Its layout is the same in all cluster versions.
 struct Hello {
   static constexpr uint32_t kMagic = 0x4e475252;
-  static constexpr uint16_t kVersion = 5;
 
   uint32_t magic = kMagic;
-  uint16_t version = kVersion;
+  ClusterVersionRange versions = get_process_versions().get_range();
   Service service = Service::kStorage;
   uint8_t uses_tls = 0;
-  std::array<char, 48> target{};  // The name of the process that the client expects, padded with zeros.
+  uint8_t is_backup = 0;          // The client has only the backup secret.
+  uint8_t is_same_site = 0;       // Both ends must then be of one release.
+  std::array<char, 42> target{};  // The name of the process that the client expects, padded with zeros.
   Nonce nonce{};
 };
 static_assert(sizeof(Hello) == 88);
@@ -36,10 +39,17 @@ class Authenticator {
 
   [[nodiscard]] static Result<std::unique_ptr<Authenticator>> load_credentials(const Config& config);
 
-  // `stream` is connected, and must exist as long as `callback`.
-  void authenticate_to_server(SocketStream& stream, Hello hello, Callback callback);
+  // Later handshakes use the current content of the files. A failure changes nothing.
+  [[nodiscard]] Result<> reload_credentials();
+  [[nodiscard]] std::shared_ptr<LoadedCredentials> get_credentials() const;
+
+  // `stream` is connected, and must exist as long as `callback`. Deferred TLS steps
+  // run in `idle_tasks`, which belongs to the thread of `stream`.
+  void authenticate_to_server(SocketStream& stream, Hello hello, IdleTaskQueue& idle_tasks,
+                              Callback callback);
   // `hello` has been read from `stream`, and has passed check_hello.
-  void authenticate_client(SocketStream& stream, const Hello& hello, Callback callback);
+  void authenticate_client(SocketStream& stream, const Hello& hello, IdleTaskQueue& idle_tasks,
+                           Callback callback);
   [[nodiscard]] Result<> check_hello(const Hello& hello, const ProcessName& process,
                                      const asio::ip::address& peer_address) const;
 
@@ -50,8 +60,9 @@ class Authenticator {
     return uses_tls_on_loopback_ || !peer_address.is_loopback();
   }
 
-  std::string secret_;
-  asio::ssl::context tls_context_{asio::ssl::context::tlsv13};
+  CredentialFiles files_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<LoadedCredentials> credentials_;
   bool uses_tls_on_loopback_ = false;
 };
 

@@ -4,6 +4,7 @@
 
 #include "platform/io/local_connection.h"
 #include "platform/io/socket_network.h"
+#include "platform/io/time_slice_monitor.h"
 
 namespace redoguard {
 namespace {
@@ -24,6 +25,8 @@ class ThreadRuntime final : public IoRuntime {
     return config_.find_endpoint(process_).and_then(
         [this](const Endpoint& endpoint) { return network_.listen_on_endpoint(endpoint, process_); });
   }
+
+  void monitor_time_slices() { time_slice_monitor_ = start_time_slice_monitor(); }
 
   LoopThread& create_loop(const std::string& name) override {
     const std::lock_guard lock(mutex_);
@@ -47,6 +50,15 @@ class ThreadRuntime final : public IoRuntime {
     const std::lock_guard lock(config_mutex_);
     return config_;
   }
+
+  [[nodiscard]] Result<> reload_credentials() override {
+    return network_.get_authenticator().reload_credentials();
+  }
+  [[nodiscard]] std::string get_credentials_digest() override {
+    return network_.get_authenticator().get_credentials()->digest;
+  }
+  [[nodiscard]] uint32_t count_outdated_clients() override { return network_.count_outdated_clients(); }
+  void set_backup_filter(MessageFilter filter) override { network_.set_backup_filter(filter); }
 
   void start_threads() override {
     const std::lock_guard lock(mutex_);
@@ -75,8 +87,9 @@ class ThreadRuntime final : public IoRuntime {
       const ProcessName target{address.site, address.instance};
       if (target == runtime_.process_)
         return open_local_connection(*this, runtime_.registry_, address.service);
-      return runtime_.network_.open_connection(*this, runtime_.find_endpoint(target),
-                                               make_hello(target, address.service));
+      Hello hello = make_hello(target, address.service);
+      hello.is_same_site = target.site == runtime_.process_.site ? 1 : 0;
+      return runtime_.network_.open_connection(*this, runtime_.find_endpoint(target), hello);
     }
 
     std::unique_ptr<Listener> listen_for_service(
@@ -101,6 +114,7 @@ class ThreadRuntime final : public IoRuntime {
   bool is_running_ = false;
   std::vector<std::unique_ptr<Loop>> loops_;
   SocketNetwork network_;
+  std::jthread time_slice_monitor_;
 };
 
 Result<std::unique_ptr<ThreadRuntime>> create_runtime(const Config& config, const ProcessName& process) {
@@ -116,6 +130,7 @@ Result<std::unique_ptr<IoRuntime>> IoRuntime::create_for_process(const Config& c
   auto runtime = create_runtime(config, process);
   if (!runtime) return tl::unexpected(runtime.error());
   if (auto result = (*runtime)->listen_on_internal_port(); !result) return tl::unexpected(result.error());
+  (*runtime)->monitor_time_slices();
   return std::move(*runtime);
 }
 

@@ -224,8 +224,15 @@ TEST_F(AuthenticationTest, RefusesPlaintextAndForeignCertificatesWhereTlsIsRequi
   EXPECT_FALSE(is_accepted(plaintext_config));
   const CredentialFiles& foreign = other_cluster_.get_config().credentials;
   Config foreign_authority_config = config;
+  // The server asks this client for no certificate, so only the client can refuse.
+  foreign_authority_config.credentials = make_credential_files(foreign.directory / "backup");
+  ASSERT_TRUE(create_backup_credentials(config.credentials, foreign.directory / "backup"));
   foreign_authority_config.credentials.authority_certificate = foreign.authority_certificate;
   EXPECT_FALSE(is_accepted(foreign_authority_config));
+  ASSERT_TRUE(write_private_file(foreign.authority_certificate,
+                                 read_small_file(foreign.authority_certificate).value() +
+                                     read_small_file(config.credentials.authority_certificate).value()));
+  config.credentials.authority_certificate = foreign.authority_certificate;
   config.credentials.certificate = foreign.certificate;
   config.credentials.key = foreign.key;
   EXPECT_FALSE(is_accepted(config));
@@ -246,9 +253,10 @@ TEST_F(AuthenticationTest, RefusesAClientThatReturnsTheServerProof) {
   socket.connect({asio::ip::address_v4::loopback(), cluster_.get_config().sites[0].instances[0].port});
   const Hello hello = make_hello(kServerProcess, Service::kWriter);
   asio::write(socket, asio::buffer(&hello, sizeof(hello)));
-  std::array<Nonce, 2> challenge;
+  std::array<char, sizeof(Nonce) + sizeof(ClusterVersionRange) + kMaxSecretCount * sizeof(Digest)>
+      challenge{};
   asio::read(socket, asio::buffer(challenge));
-  asio::write(socket, asio::buffer(challenge[1]));
+  asio::write(socket, asio::buffer(challenge) + (challenge.size() - sizeof(Digest)));
   std::error_code error;
   socket.read_some(asio::buffer(challenge), error);
   EXPECT_EQ(error, asio::error::eof);

@@ -45,7 +45,9 @@ std::optional<Message> MessageParser::take_message() {
   if (has_failed_ || end_ - begin_ < message_size) return std::nullopt;
   const auto prefix = load_unaligned<MessagePrefix>(buffer_.get() + begin_);
   const char* header = buffer_.get() + begin_ + sizeof(prefix);
-  Message message{prefix.type, prefix.request_id, {header, prefix.header_size}};
+  has_failed_ = !get_process_versions().adopt_version(prefix.version);
+  if (has_failed_) return std::nullopt;
+  Message message{prefix.type, prefix.request_id, {header, prefix.header_size}, {}, prefix.version};
   begin_ += message_size;
   was_last_message_large_ = message_size > kLargeMessageSize;
   const ByteSpan payload(header + prefix.header_size, prefix.payload_size);

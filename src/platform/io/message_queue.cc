@@ -19,9 +19,12 @@ void MessageQueue::append_message(Message message) {
   const std::optional<SharedBytes> compressed =
       is_in_scope ? compressor_.compress_payload(message.payload.get_span()) : std::nullopt;
   if (compressed) message.payload = *compressed;
-  const MessagePrefix prefix{message.request_id, static_cast<uint32_t>(message.header.size()),
-                             static_cast<uint32_t>(message.payload.size()), message.type,
-                             static_cast<uint16_t>(compressed ? 1 : 0)};
+  const MessagePrefix prefix{message.request_id,
+                             static_cast<uint32_t>(message.header.size()),
+                             static_cast<uint32_t>(message.payload.size()),
+                             message.type,
+                             static_cast<uint16_t>(compressed ? 1 : 0),
+                             message.version};
   headers_.append(get_object_bytes(prefix)).append(message.header);
   if (entries_.empty() || !entries_.back().payload.empty()) entries_.emplace_back();
   entries_.back().header_size += sizeof(prefix) + message.header.size();

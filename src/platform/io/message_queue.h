@@ -15,7 +15,8 @@ struct MessagePrefix {
   uint32_t payload_size = 0;
   uint16_t type = 0;
   uint16_t is_compressed = 0;  // Whether the payload is.
-  uint32_t reserved = 0;
+  ClusterVersion version = 0;
+  uint16_t reserved = 0;
 
   [[nodiscard]] size_t get_message_size() const { return sizeof(MessagePrefix) + header_size + payload_size; }
 };

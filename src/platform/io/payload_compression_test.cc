@@ -1,10 +1,9 @@
 #include "platform/io/payload_compression.h"
 
 #include <gtest/gtest.h>
+#include <lz4.h>
 
 #include <random>
-
-#include "common/redo/fast_compression.h"
 
 namespace redoguard {
 namespace {
@@ -24,8 +23,15 @@ TEST(PayloadCompressionTest, SkipsPayloadsAfterAnIncompressibleOne) {
 }
 
 TEST(PayloadCompressionTest, RejectsMalformedAndOversizedPayloads) {
-  const Bytes largest = compress_bytes(Bytes(PayloadCompressor::kMaxSize, 'a'), kMebibyte).value();
-  const Bytes oversized = compress_bytes(Bytes(PayloadCompressor::kMaxSize + 1, 'a'), kMebibyte).value();
+  const auto compress_letters = [](size_t size) {
+    Bytes compressed(kMebibyte, 0);
+    store_unaligned(compressed.data(), static_cast<uint32_t>(size));
+    compressed.resize(4 + LZ4_compress_default(Bytes(size, 'a').data(), compressed.data() + 4,
+                                               static_cast<int>(size), kMebibyte - 4));
+    return compressed;
+  };
+  const Bytes largest = compress_letters(PayloadCompressor::kMaxSize);
+  const Bytes oversized = compress_letters(PayloadCompressor::kMaxSize + 1);
   EXPECT_TRUE(decompress_payload(largest));
   EXPECT_FALSE(decompress_payload(oversized));
   EXPECT_FALSE(decompress_payload(ByteSpan(largest).substr(0, largest.size() - 1)));

@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include "common/runtime/rpc.h"
+
 namespace redoguard {
 namespace {
 
@@ -65,13 +67,22 @@ void SocketChannel::read_messages() {
     ++read_count_;
     total_size += *size;
     parser_.commit_bytes(*size);
-    while (const std::optional<Message> message = parser_.take_message()) deliver_message(*message);
+    while (const std::optional<Message> message = parser_.take_message()) deliver_permitted_message(*message);
     if (parser_.has_failed()) fail_channel();
     if (is_closed()) return;
     const bool may_have_input = socket_.tls ? socket_.tls->has_buffered_input() : *size == buffer.size();
     if (!may_have_input) return;
   }
   if (socket_.tls) input_timer_->start_after(0ns);
+}
+
+void SocketChannel::deliver_permitted_message(const Message& message) {
+  if (socket_.filter == nullptr || socket_.filter(message)) return deliver_message(message);
+  if (message.request_id == 0) return fail_channel();
+  const Bytes error = encode_value(
+      Error{ErrorCode::kInvalidArgument,
+            fmt::format("the backup credentials do not permit this request: type={}", message.type)});
+  send_message({kErrorMessageType, message.request_id, error});
 }
 
 std::optional<size_t> SocketChannel::read_bytes(std::span<char> buffer) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "platform/io/channel.h"
+#include "platform/io/io_runtime.h"
 #include "platform/io/message_parser.h"
 #include "platform/io/tls_session.h"
 
@@ -9,6 +10,8 @@ namespace redoguard {
 struct AuthenticatedSocket {
   OwnedDescriptor descriptor;
   std::unique_ptr<TlsSession> tls;
+  MessageFilter filter = nullptr;     // If set, it selects the messages that the peer may send.
+  std::shared_ptr<const void> token;  // Released when the connection closes.
 };
 
 // Moves the messages of one connection through a socket. Messages queue until start_transfer.
@@ -30,6 +33,7 @@ class SocketChannel final : public Channel, private DescriptorWatcher {
   void process_events(uint32_t events) override;
 
   void read_messages();
+  void deliver_permitted_message(const Message& message);
   // Returns the size, which is 0 if there is no input, or nothing at the end of the connection.
   [[nodiscard]] std::optional<size_t> read_bytes(std::span<char> buffer) const;
   void write_messages();

@@ -7,8 +7,8 @@
 #include <asio/read.hpp>
 #include <asio/steady_timer.hpp>
 
+#include "common/runtime/client_connection.h"
 #include "platform/config/host_addresses.h"
-#include "platform/io/context_thread.h"
 
 namespace redoguard {
 namespace {
@@ -16,7 +16,6 @@ namespace {
 using asio::ip::tcp;
 
 constexpr long kMaxPendingClientCount = 1024;
-constexpr Duration kSetupTimeout = 10s;
 constexpr Duration kAcceptRetryInterval = 10ms;
 
 }  // namespace
@@ -29,7 +28,7 @@ struct SocketNetwork::Setup : std::enable_shared_from_this<Setup> {
   explicit Setup(asio::io_context& context) : stream{TcpSocket(context)}, timer(context) {}
 
   void start_timeout() {
-    timer.expires_after(kSetupTimeout);
+    timer.expires_after(kConnectionSetupTimeout);
     timer.async_wait([weak_self = weak_from_this()](std::error_code) {
       if (const auto self = weak_self.lock()) self->end_setup(false);
     });
@@ -61,7 +60,7 @@ struct SocketNetwork::Setup : std::enable_shared_from_this<Setup> {
 SocketNetwork::SocketNetwork(std::unique_ptr<Authenticator> authenticator, ServiceRegistry& registry)
     : authenticator_(std::move(authenticator)), registry_(registry) {}
 
-void SocketNetwork::start_thread() { thread_ = start_context_thread(context_, "handshake"); }
+void SocketNetwork::start_thread() { thread_ = start_context_thread(context_, "handshake", &idle_tasks_); }
 
 void SocketNetwork::stop_thread() {
   context_.stop();
@@ -121,7 +120,7 @@ void SocketNetwork::connect_socket(const SetupPointer& setup, const std::vector<
                         setup->address = address;
                         configure_socket(setup->stream.socket);
                         authenticator_->authenticate_to_server(
-                            setup->stream, setup->hello,
+                            setup->stream, setup->hello, idle_tasks_,
                             std::bind_front(&SocketNetwork::finish_setup, this, setup));
                       });
 }
@@ -185,16 +184,19 @@ void SocketNetwork::authenticate_client(const SetupPointer& setup) {
   // The applier's notifications would be compressed again for each subscriber.
   const CompressionScope scope =
       setup->hello.service == Service::kApplier ? CompressionScope::kResponses : CompressionScope::kNone;
-  setup->callback = [this, service, scope,
+  setup->callback = [this, service, scope, hello = setup->hello,
                      token = setup->token](const std::shared_ptr<AuthenticatedSocket>& socket) {
     if (!socket) return;
+    if (hello.is_backup != 0) socket->filter = backup_filter_;
+    if (hello.versions.newest < get_process_versions().get_range().newest)
+      socket->token = outdated_client_token_;
     service->loop.post_task([this, service, scope, token, socket] {
       const auto channel = std::make_shared<SocketChannel>(service->loop, pool_, scope);
       service->accept_connection(channel->create_connection());
       channel->start_transfer(std::move(*socket));
     });
   };
-  authenticator_->authenticate_client(setup->stream, setup->hello,
+  authenticator_->authenticate_client(setup->stream, setup->hello, idle_tasks_,
                                       std::bind_front(&SocketNetwork::finish_setup, this, setup));
 }
 
@@ -210,6 +212,10 @@ void SocketNetwork::log_failure(std::string_view peer, const Error& error) {
   if (error.code == ErrorCode::kUnavailable || now - last_log_time_ < 1s) return;
   last_log_time_ = now;
   spdlog::warn("no internal connection with {}: {}", peer, error.message);
+  // A command such as `backup --follow` outlives rotations, and `redoguard reload` cannot reach it.
+  if (acceptor_) return;
+  if (const Result<> result = authenticator_->reload_credentials(); !result)
+    spdlog::warn("{}", result.error().message);
 }
 
 }  // namespace redoguard

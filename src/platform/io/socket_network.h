@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "platform/io/context_thread.h"
 #include "platform/io/handshake.h"
 #include "platform/io/service_registry.h"
 #include "platform/io/socket_channel.h"
@@ -23,6 +24,11 @@ class SocketNetwork {
   void start_thread();
   void stop_thread();
 
+  // See IoRuntime.
+  [[nodiscard]] Authenticator& get_authenticator() { return *authenticator_; }
+  [[nodiscard]] uint32_t count_outdated_clients() const { return outdated_client_token_.use_count() - 1; }
+  void set_backup_filter(MessageFilter filter) { backup_filter_ = filter; }
+
  private:
   struct Setup;
   using SetupPointer = std::shared_ptr<Setup>;
@@ -42,6 +48,7 @@ class SocketNetwork {
   ServiceRegistry& registry_;
   std::shared_ptr<ReceiveBufferPool> pool_ = std::make_shared<ReceiveBufferPool>();
   asio::io_context context_{1};
+  IdleTaskQueue idle_tasks_;  // They own sockets of `context_`.
   std::thread thread_;
   TimePoint last_log_time_;
 
@@ -49,6 +56,8 @@ class SocketNetwork {
   std::optional<TcpAcceptor> acceptor_;
   // Each client holds a reference until a loop has taken it, so use_count bounds their number.
   std::shared_ptr<const void> pending_client_token_ = std::make_shared<char>();
+  std::shared_ptr<const void> outdated_client_token_ = std::make_shared<char>();
+  MessageFilter backup_filter_ = [](const Message&) { return false; };
   std::deque<std::weak_ptr<Setup>> accepted_setups_;  // Oldest first.
 };
 

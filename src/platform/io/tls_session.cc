@@ -12,6 +12,8 @@ constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 // TLS 1.3 allows 2^24.5 records per AES-GCM key, and OpenSSL never updates a key by itself. This limit is low
 // enough that a message of 40 MiB, as in the tests, crosses an update.
 constexpr uint64_t kRecordsPerKey = 2048;
+// By default OpenSSL reads one record per system call.
+constexpr size_t kTlsReadSize = 128 * kKibibyte;
 
 // BIO_s_mem would also clear each byte before and after its use.
 BIO* create_output_bio(Bytes& output) {
@@ -38,6 +40,7 @@ TlsSession::TlsSession(SSL_CTX* context, int descriptor, bool is_server) : sessi
   REDOGUARD_CHECK(session_ != nullptr);
   SSL_set_bio(session_, BIO_new_socket(descriptor, BIO_NOCLOSE), create_output_bio(output_));
   SSL_set_read_ahead(session_, 1);
+  SSL_set_default_read_buffer_len(session_, kTlsReadSize);
   // Messages carry their sizes, so a truncation needs no close_notify to be noticed.
   SSL_set_options(session_, SSL_OP_IGNORE_UNEXPECTED_EOF);
   (is_server ? SSL_set_accept_state : SSL_set_connect_state)(session_);
@@ -53,7 +56,8 @@ Result<bool> TlsSession::continue_handshake() {
 }
 
 Result<size_t> TlsSession::read_bytes(std::span<char> buffer) {
-  ERR_clear_error();
+  // Clearing an empty queue costs as much as decrypting a small record.
+  if (ERR_peek_error() != 0) ERR_clear_error();
   size_t size = 0;
   const int result = SSL_read_ex(session_, buffer.data(), buffer.size(), &size);
   if (result == 1) return size;

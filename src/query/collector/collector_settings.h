@@ -20,6 +20,9 @@ struct CollectorSettings {
   // One relocation transaction is small enough to run without slices.
   uint64_t max_batch_size = 256 * kKibibyte;
   size_t max_batch_row_count = 64;
+  // Below `min_free_disk_size`, this many full batches are committed concurrently. Above it, this is the
+  // maximum for small values.
+  size_t low_space_batch_count = 16;
   size_t scan_row_count = 2048;  // Read on one snapshot.
   // A segment that a relocation did not empty is not selected again for this long.
   Duration retry_interval = 10min;

@@ -32,14 +32,17 @@ SnapshotPageAccess CollectorSite::open_snapshot(const SiteView& view, const Comm
                                });
 }
 
-CommitResult CollectorSite::commit_request(CommitRequest request) {
-  auto result = coroutine_.wait_for_callback<CommitResult>(
-      [&](auto callback) { engine_.submit_commit(std::move(request), callback); });
-  if (result.outcome == CommitOutcome::kCommitted || result.outcome == CommitOutcome::kRolledBack)
-    return result;
-  throw TreeError(
-      result.outcome == CommitOutcome::kDamaged ? ErrorCode::kCorruption : ErrorCode::kUnavailable,
-      result.output);
+std::vector<CommitResult> CollectorSite::commit_requests(std::vector<CommitRequest> requests) {
+  auto results = coroutine_.wait_for_callbacks<CommitResult>(requests.size(), [&](const auto& callback) {
+    for (CommitRequest& request : requests) engine_.submit_commit(std::move(request), callback);
+  });
+  for (const CommitResult& result : results) {
+    if (result.outcome == CommitOutcome::kCommitted || result.outcome == CommitOutcome::kRolledBack) continue;
+    throw TreeError(
+        result.outcome == CommitOutcome::kDamaged ? ErrorCode::kCorruption : ErrorCode::kUnavailable,
+        result.output);
+  }
+  return results;
 }
 
 }  // namespace redoguard

@@ -20,8 +20,9 @@ class CollectorSite {
   [[nodiscard]] CommitPoint get_commit_point(const SiteView& view) const;
   [[nodiscard]] Scn fetch_oldest_snapshot_scn();
   [[nodiscard]] SnapshotPageAccess open_snapshot(const SiteView& view, const CommitPoint& commit_point);
-  // Throws unless the program has committed or rolled back.
-  CommitResult commit_request(CommitRequest request);
+  // These throw unless each program has committed or rolled back. The `requests` run concurrently.
+  CommitResult commit_request(CommitRequest request) { return commit_requests({std::move(request)}).front(); }
+  std::vector<CommitResult> commit_requests(std::vector<CommitRequest> requests);
 
   template <typename Request>
   Result<typename Request::Response> send_storage_request(const Request& request) {

@@ -21,24 +21,27 @@ class LoopCoroutine {
     generator_.pause_body();
   }
 
-  // Passes a callback to `start_operation`, and returns its argument. It must be called once, on any thread.
+  // Passes a callback to `start_operation`, and returns its arguments in the order of the calls. It must be
+  // called `call_count` times, on any threads.
   template <typename T, typename Start>
-  T wait_for_callback(const Start& start_operation) {
-    std::optional<T> result;
-    start_operation([this, &loop = loop_, &result](T value) {
-      loop.post_task([this, &result, value = std::move(value)]() mutable {
-        result.emplace(std::move(value));
+  std::vector<T> wait_for_callbacks(size_t call_count, const Start& start_operation) {
+    std::vector<T> results;
+    start_operation([this, &loop = loop_, &results](T value) {
+      loop.post_task([this, &results, value = std::move(value)]() mutable {
+        results.push_back(std::move(value));
         generator_.advance_body();
       });
     });
-    generator_.pause_body();
-    return std::move(*result);
+    while (results.size() < call_count) generator_.pause_body();
+    return results;
   }
 
   template <typename Request>
-  auto send_request(RpcClient& client, const Request& request, Duration timeout) {
-    return wait_for_callback<Result<typename Request::Response>>(
-        [&](auto callback) { client.send_request(request, timeout, callback); });
+  Result<typename Request::Response> send_request(RpcClient& client, const Request& request,
+                                                  Duration timeout) {
+    auto responses = wait_for_callbacks<Result<typename Request::Response>>(
+        1, [&](auto callback) { client.send_request(request, timeout, callback); });
+    return std::move(responses.front());
   }
 
  private:

@@ -1,6 +1,6 @@
 #include "query/collector/reference_scan.h"
 
-#include "query/sql/row_codec.h"
+#include "query/sql/table/row_codec.h"
 #include "query/tree/page_allocator.h"
 #include "query/tree/tree_cursor.h"
 

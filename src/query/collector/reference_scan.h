@@ -5,7 +5,7 @@
 
 #include "common/protocol/applier_messages.h"
 #include "common/protocol/value_messages.h"
-#include "query/sql/catalog.h"
+#include "query/sql/catalog/catalog.h"
 #include "query/tree/snapshot_page_access.h"
 
 namespace redoguard {

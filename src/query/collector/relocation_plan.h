@@ -35,7 +35,7 @@ struct RelocationLimits {
   // The expected share of live bytes in the segments that receive the copies among other redo.
   double output_utilization = 1;
   std::vector<StreamRange> excluded_ranges;  // Ascending and disjoint.
-  // The ranges that received earlier copies, as they were then. Ascending.
+  // The ranges that received earlier copies, as they were then, without the size of other redo. Ascending.
   std::vector<SegmentUsage> earlier_outputs;
 };
 

@@ -18,13 +18,16 @@ class RelocationScan {
 
   [[nodiscard]] bool is_finished() const { return tables_.empty() && selected_.empty(); }
   [[nodiscard]] const std::vector<StreamRange>& get_ranges() const { return ranges_; }
-  // Reads some rows or commits one batch, and then waits as the throttle requires. After an exception the
-  // next call repeats the step.
-  Progress run_step(const SiteView& view);
+  // Reads some rows or commits batches, and then waits as the throttle requires. After an exception the next
+  // call repeats the step. `has_space` is false below `min_free_disk_size`.
+  Progress run_step(const SiteView& view, bool has_space);
+  // A lower bound of the copies' share of the redo that this scan has written.
+  [[nodiscard]] double estimate_copy_utilization() const;
 
  private:
+  [[nodiscard]] size_t compute_batch_count() const;
   void select_references(const SiteView& view);
-  Progress relocate_batch();
+  Progress relocate_batches(size_t batch_count);
 
   CollectorSite& site_;
   const CollectorSettings& settings_;
@@ -34,6 +37,8 @@ class RelocationScan {
   Bytes next_key_;
   std::vector<RowReference> selected_;
   uint64_t selected_size_ = 0;
+  uint64_t copied_size_ = 0;
+  uint64_t max_overhead_size_ = 0;  // Of the records and the padding of the copies.
 };
 
 }  // namespace redoguard

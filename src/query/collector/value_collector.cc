@@ -6,6 +6,7 @@
 #include <set>
 
 #include "query/collector/pending_change_monitor.h"
+#include "query/collector/purge_forecast.h"
 #include "query/collector/relocation_plan.h"
 #include "query/collector/relocation_scan.h"
 #include "query/program/relocation_program.h"
@@ -66,7 +67,10 @@ class ValueCollector::Implementation {
     std::map<StreamRange, TimePoint> retry_times;              // Of the ranges of finished scans.
     std::optional<std::pair<TimePoint, RedoOffset>> own_tail;  // At the previous release.
     std::optional<RedoOffset> output_start;  // Of the copies of the last scan, until they are measured.
+    double copy_utilization = 0;             // Of that scan.
     std::vector<SegmentUsage> outputs;       // See RelocationLimits.
+
+    PurgeForecast purge_forecast;
 
     PendingChangeMonitor pending_changes;
     std::array<std::vector<PageId>, kMaxStreamCount> spare_extents;  // At the previous examination.
@@ -115,7 +119,7 @@ class ValueCollector::Implementation {
 
   void examine_window(const SiteView& view) {
     const StorageStatus storage = get_value_or_throw(site_.send_storage_request(GetStorageStatus{}));
-    term_.is_scan_paused = storage.has_seeding_peer;
+    term_.is_scan_paused = storage.find_hold(kSeedHoldOwner) != nullptr;
     term_.has_space = !storage.view.is_disk_full && storage.free_disk_size >= settings_.min_free_disk_size;
     send_pending_release();
     term_.examination_time = site_.get_time() + scale_interval(settings_.release_interval);
@@ -148,7 +152,17 @@ class ValueCollector::Implementation {
                             std::ranges::count(segments, 0, &SegmentUsage::live_size) == 0;
     if (view.record.role == SiteRole::kPrimary) {
       const RelocationLimits limits = update_limits(window.usage, storage);
-      if (!term_.scan && is_deleted) start_scan(run, window.usage, select_sparse_ranges(segments, limits));
+      const std::vector<StreamRange>& relocated_ranges =
+          term_.scan ? term_.scan->get_ranges() : limits.excluded_ranges;
+      term_.purge_forecast.record_usage(window, term_.window_start, relocated_ranges, start_time);
+      if (!term_.scan && is_deleted) {
+        // Waiting for a purge may take as much of the free space as the copies may.
+        const uint64_t max_unused_size = term_.has_space ? limits.max_live_size : 0;
+        start_scan(run, window.usage,
+                   select_sparse_ranges(
+                       term_.purge_forecast.remove_expiring_segments(segments, max_unused_size, start_time),
+                       limits));
+      }
     }
     record_sizes(window, live_size, stored_ranges);
     if (!term_.scan && is_deleted) advance_window(window, live_size);
@@ -180,7 +194,12 @@ class ValueCollector::Implementation {
 
   // The segments that are stored only for their values.
   std::vector<StreamRange> list_value_segments(const StorageStatus& storage) {
-    std::vector<StreamRange> ranges = get_value_or_throw(site_.send_storage_request(ListSegments{})).ranges;
+    std::vector<StreamRange> ranges;
+    for (ListSegments request;;) {
+      const StoredRanges stored = get_value_or_throw(site_.send_storage_request(request));
+      std::ranges::copy(stored.ranges, std::back_inserter(ranges));
+      if (!request.advance_past(stored)) break;
+    }
     std::erase_if(ranges, [&](const StreamRange& range) {
       return range.stream >= storage.streams.size() || range.end > storage.streams[range.stream].start.offset;
     });
@@ -247,7 +266,9 @@ class ValueCollector::Implementation {
     const uint64_t live_size = get_live_size(usage, range);
     if (live_size == 0) return;
     if (term_.outputs.size() == kMaxOutputCount) term_.outputs.erase(term_.outputs.begin());
-    term_.outputs.push_back({range, range.end.value - range.start.value, live_size});
+    // The range also holds the redo of clients, whose space another relocation can free.
+    const auto max_size = static_cast<uint64_t>(static_cast<double>(live_size) / term_.copy_utilization);
+    term_.outputs.push_back({range, std::min(range.end.value - range.start.value, max_size), live_size});
   }
 
   void start_scan(const RunContext& run, const ValueUsage& usage, std::vector<StreamRange> ranges) {
@@ -269,11 +290,12 @@ class ValueCollector::Implementation {
     if (term_.scan->is_finished()) {
       for (const StreamRange& range : term_.scan->get_ranges())
         term_.retry_times[range] = site_.get_time() + settings_.retry_interval;
+      term_.copy_utilization = term_.scan->estimate_copy_utilization();
       term_.scan.reset();
       term_.window_scn.reset();
       return;
     }
-    const RelocationScan::Progress progress = term_.scan->run_step(view);
+    const RelocationScan::Progress progress = term_.scan->run_step(view, term_.has_space);
     const std::lock_guard lock(statistics_mutex_);
     statistics_.relocated_row_count += progress.row_count;
     statistics_.relocated_size += progress.size;

@@ -1,4 +1,4 @@
 redoguard_add_component(pgwire TEST_SHARDS 4
-  DEPENDS redoguard_session ssl crypto TEST_DEPENDS redoguard_pgwire_testing redoguard_io)
+  DEPENDS redoguard_files redoguard_session redoguard_tls TEST_DEPENDS redoguard_pgwire_testing redoguard_io)
 add_library(redoguard_pgwire_testing STATIC EXCLUDE_FROM_ALL testing/memory_engine.cc testing/wire_client.cc)
 target_link_libraries(redoguard_pgwire_testing PUBLIC redoguard_pgwire redoguard_tree_testing pq)

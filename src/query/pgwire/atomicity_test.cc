@@ -1,5 +1,5 @@
 #include "query/pgwire/testing/server_fixture.h"
-#include "query/session/program_submitter.h"
+#include "query/session/lock_owner.h"
 
 namespace redoguard {
 namespace {
@@ -11,12 +11,16 @@ using AtomicityTest = ServerFixture;
 TEST_F(AtomicityTest, TimeoutOfLeafReservationFailsTheBlock) {
   WireClient client = connect_client();
   WireClient holder = connect_client();
-  for (uint32_t count = 0; count < ProgramSubmitter::kConflictCountForLeafReservation; ++count) {
+  // Its retry reserves the leaf.
+  constexpr std::string_view kScan = "BEGIN; SELECT sum(balance) FROM accounts";
+  holder.run_query(kScan);
+  for (uint32_t count = 0; count < LockOwner::kConflictCountForLeafReservation; ++count) {
     client.run_query("BEGIN; SELECT current_user, balance FROM accounts WHERE id = 3");
-    holder.run_query("UPDATE accounts SET balance = balance + 1 WHERE id = 3");
+    connect_client().run_query("UPDATE accounts SET balance = balance + 1 WHERE id = 3");
     ASSERT_EQ(client.run_query("DELETE FROM accounts; COMMIT"), "E(40001) Z(I)");
   }
-  ASSERT_THAT(holder.run_query("BEGIN; SELECT id FROM accounts FOR UPDATE"), EndsWith("Z(T)"));
+  ASSERT_EQ(holder.run_query("DELETE FROM accounts; COMMIT"), "E(40001) Z(I)");
+  ASSERT_THAT(holder.run_query(kScan), EndsWith("Z(T)"));
   client.run_query("SET statement_timeout = 50");
   EXPECT_EQ(client.run_query("BEGIN"), "C(BEGIN) Z(T)");
   EXPECT_EQ(client.run_query("UPDATE accounts SET balance = 0 WHERE id = 1"), "E(57014) Z(E)");
@@ -58,7 +62,7 @@ TEST_F(AtomicityTest, SavepointAfterFailedStatementIsSkipped) {
   EXPECT_EQ(client.run_query("ROLLBACK TO s"), "E(3B001) Z(E)");
 }
 
-TEST_F(AtomicityTest, CancelledPreviewKeepsTheStepsBeforeItsStatement) {
+TEST_F(AtomicityTest, CancelledLockingReadKeepsTheStepsBeforeItsStatement) {
   WireClient client = connect_client();
   WireClient holder = connect_client();
   holder.run_query("BEGIN; SELECT id FROM accounts WHERE id = 2 FOR UPDATE");

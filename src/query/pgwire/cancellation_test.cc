@@ -75,18 +75,21 @@ TEST_F(CancellationTest, InternalRetriesShareOneTimeout) {
   EXPECT_THAT(client.run_query("SELECT current_scn(); DELETE FROM accounts"), EndsWith("E(57014) Z(I)"));
 }
 
-TEST_F(CancellationTest, TimeoutOfPreviewDoesNotEndLaterStatementWithoutTimeout) {
+TEST_F(CancellationTest, TimeoutOfLockingReadDoesNotEndLaterStatementWithoutTimeout) {
   engine_.set_behavior({.holds_commits = true});
-  EXPECT_THAT(
-      connect_client().run_query("BEGIN; SET statement_timeout = '2s'; SELECT id FROM accounts FOR UPDATE;"
-                                 "SET statement_timeout = 0; SELECT count(*) FROM accounts"),
-      EndsWith("D(3) C(SELECT 1) Z(T)"));
+  WireClient client = connect_client();
+  client.send_bytes(
+      make_query("BEGIN; SET statement_timeout = '2s'; SELECT id FROM accounts FOR UPDATE;"
+                 "SET statement_timeout = 0; SELECT count(*) FROM accounts"));
+  wait_until([&] { return engine_.get_counters().cancellation_count > 0; });
+  engine_.set_behavior({});
+  EXPECT_THAT(client.read_responses(), EndsWith("D(3) C(SELECT 1) Z(T)"));
 }
 
 TEST_F(CancellationTest, SyncAfterBindDoesNotUseAnExpiredTimer) {
   WireClient client = connect_client();
   client.exchange_messages(make_parse("SELECT count(*) FROM accounts", "count") + make_sync());
-  // The preview closes the snapshot, so the Sync must open one. RESET still runs with the timeout.
+  // The locking read closes the snapshot, so the Sync must open one. RESET still runs with the timeout.
   ASSERT_THAT(client.run_query("BEGIN; SELECT id FROM accounts WHERE id = 1 FOR UPDATE"), EndsWith("Z(T)"));
   ASSERT_THAT(client.run_query("SET statement_timeout = 200; RESET statement_timeout"), EndsWith("Z(T)"));
   std::this_thread::sleep_for(200ms);

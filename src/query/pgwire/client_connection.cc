@@ -34,8 +34,11 @@ class ClientConnection final : InputSource, SessionClient, RegisteredSession {
   void serve_client(SessionEnvironment& environment) {
     std::optional<sql::SqlError> fatal_error;
     try {
+      const auto read_role = [&](const SessionIdentity& identity) {
+        return fetch_role_login(environment, *this, identity, startup_deadline_);
+      };
       std::optional<AdmittedClient> client =
-          admit_client(server_, socket_, reader_, address_, startup_deadline_, is_excess_);
+          admit_client(server_, socket_, reader_, address_, startup_deadline_, is_excess_, read_role);
       if (client) run_session(environment, *client);
     } catch (sql::SqlError& error) {
       fatal_error = std::move(error);
@@ -56,6 +59,12 @@ class ClientConnection final : InputSource, SessionClient, RegisteredSession {
   void run_session(SessionEnvironment& environment, const AdmittedClient& client) {
     SessionContext& context =
         session_.emplace(environment, static_cast<SessionClient&>(*this), client.identity).get_context();
+    for (const sql::RoleSetting& setting : client.role_settings) {
+      // A value such as a time zone may be unknown on this machine, which must not prevent the login.
+      if (const auto error = capture_statement_error(
+              [&] { context.variables.set_variable(setting.name, setting.value, false); }))
+        context.append_warning(error->code, error->what());
+    }
     for (const auto& [name, value] : client.variables) context.variables.set_variable(name, value, false);
     context.variables.finish_startup();
     const SessionRegistry::Key key = server_.session_registry.add_session(*this, client.identity.user_name);

@@ -4,6 +4,8 @@
 #include <openssl/ssl.h>
 #include <sys/socket.h>
 
+#include "common/base/reused_buffer.h"
+#include "common/tls/tls_context.h"
 #include "query/session/errors.h"
 
 namespace redoguard {
@@ -15,25 +17,11 @@ constexpr long kMaxTlsRecordSize = 8192;
 // Per stall timeout. A little free space in the socket causes no event, and filling it restarts the timeout.
 constexpr int kSendAttemptCount = 60;
 
-// A short read has emptied the socket, which saves the call that would return EAGAIN.
-void record_read(PolledSocket& socket, ssize_t size, size_t capacity) {
-  if (size < static_cast<ssize_t>(capacity)) socket.is_readable = socket.is_closed_by_peer;
-}
-
-// A BIO_callback_fn_ex that does the same for OpenSSL's reads. Its callback argument is the PolledSocket.
-long track_tls_reads(BIO* bio, int operation, const char* /*buffer*/, size_t capacity, int /*unused*/,
-                     long /*unused*/, int result, size_t* size) {
-  if ((operation & ~BIO_CB_RETURN) != BIO_CB_READ) return result;
-  PolledSocket& socket = *reinterpret_cast<PolledSocket*>(BIO_get_callback_arg(bio));
-  if ((operation & BIO_CB_RETURN) != 0) {
-    record_read(socket, result > 0 ? static_cast<ssize_t>(*size) : 0, capacity);
-  } else if (!socket.is_readable) {
-    BIO_clear_retry_flags(bio);
-    BIO_set_retry_read(bio);
-    return -1;
-  }
-  return result;
-}
+// The most plaintext that is encrypted for one system call, and the most that OpenSSL reads with one.
+constexpr size_t kTlsBatchSize = 64 * kKibibyte;
+constexpr size_t kMaxRetainedTlsOutputSize = 2 * kKibibyte;
+// Only a client that provokes alerts can exceed it.
+constexpr size_t kMaxTlsOutputSize = 4 * kTlsBatchSize;
 
 std::string take_tls_error() {
   std::array<char, 256> text{};
@@ -50,8 +38,8 @@ void TlsDeleter::operator()(SSL* connection) const { SSL_free(connection); }
 
 Result<TlsContext> create_tls_context(const std::filesystem::path& certificate_file,
                                       const std::filesystem::path& key_file) {
-  TlsContext context(SSL_CTX_new(TLS_server_method()));
-  if (!context || SSL_CTX_use_certificate_chain_file(context.get(), certificate_file.c_str()) != 1 ||
+  TlsContext context(create_openssl_context(TLS_server_method()));
+  if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_file.c_str()) != 1 ||
       SSL_CTX_use_PrivateKey_file(context.get(), key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
       SSL_CTX_check_private_key(context.get()) != 1) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -66,39 +54,86 @@ Result<TlsContext> create_tls_context(const std::filesystem::path& certificate_f
   SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_max_send_fragment(context.get(), kMaxTlsRecordSize);
   SSL_CTX_set_read_ahead(context.get(), 1);
+  SSL_CTX_set_default_read_buffer_len(context.get(), kTlsBatchSize);
   return context;
 }
 
 ClientSocket::~ClientSocket() {
   if (tls_ && SSL_is_init_finished(tls_.get()) == 1) SSL_shutdown(tls_.get());
+  if (!tls_output_.empty()) std::ignore = write_socket(tls_output_);
   ERR_clear_error();
 }
 
-size_t ClientSocket::receive_bytes(char* buffer, size_t capacity) {
-  if (tls_) {
-    // A read that finds nothing would still allocate and free a record buffer.
-    if (!socket_.is_readable && SSL_has_pending(tls_.get()) == 0 && !SSL_want_write(tls_.get())) return 0;
-    size_t size = 0;
-    const int result = SSL_read_ex(tls_.get(), buffer, capacity, &size);
-    if (result != 1) check_tls_result(result);
-    if (result == 1) ++record_count_;
-    return size;
-  }
+std::optional<size_t> ClientSocket::read_socket(char* buffer, size_t capacity) {
   if (!socket_.is_readable) return 0;
   const ssize_t size = recv(socket_.get_descriptor(), buffer, capacity, 0);
-  if (size == 0 || (size < 0 && errno != EAGAIN)) throw ConnectionClosed{};
-  record_read(socket_, size, capacity);
+  if (size == 0 || (size < 0 && errno != EAGAIN)) return std::nullopt;
+  // A short read has emptied the socket, which saves the call that would return EAGAIN.
+  if (size < static_cast<ssize_t>(capacity)) socket_.is_readable = socket_.is_closed_by_peer;
   return size < 0 ? 0 : size;
 }
 
+std::optional<size_t> ClientSocket::write_socket(ByteSpan bytes) {
+  const ssize_t size = send(socket_.get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (size < 0 && errno != EAGAIN) return std::nullopt;
+  return size < 0 ? 0 : size;
+}
+
+size_t ClientSocket::receive_bytes(char* buffer, size_t capacity) {
+  if (!tls_) {
+    const std::optional<size_t> size = read_socket(buffer, capacity);
+    return size ? *size : throw ConnectionClosed{};
+  }
+  // A read that finds nothing would still allocate and free a record buffer.
+  if (!socket_.is_readable && SSL_has_pending(tls_.get()) == 0) return 0;
+  size_t size = 0;
+  const int result = SSL_read_ex(tls_.get(), buffer, capacity, &size);
+  if (result != 1) check_tls_result(result);
+  if (result == 1) ++record_count_;
+  // Such as the alert that refuses a renegotiation.
+  if (!tls_output_.empty()) tls_output_.erase(0, write_socket(tls_output_).value_or(0));
+  return size;
+}
+
 void ClientSocket::send_bytes(ByteSpan bytes, Duration stall_timeout) {
+  if (!tls_) return send_to_socket(bytes, stall_timeout);
+  while (!bytes.empty()) {
+    update_keys_if_due();
+    bytes.remove_prefix(encrypt_record(bytes, stall_timeout));
+    if (bytes.empty() || tls_output_.size() >= kTlsBatchSize) send_tls_output(stall_timeout);
+  }
+  clear_buffer(tls_output_, kMaxRetainedTlsOutputSize);
+}
+
+size_t ClientSocket::encrypt_record(ByteSpan bytes, Duration stall_timeout) {
+  ++record_count_;
+  for (TimePoint deadline = kNoDeadline;; wait_until_deadline(deadline)) {
+    size_t size = 0;
+    const int result = SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &size);
+    if (result == 1) return size;
+    // A handshake message is partly received.
+    check_tls_result(result);
+    deadline = std::min(deadline, TimePoint::clock::now() + stall_timeout);
+  }
+}
+
+void ClientSocket::send_tls_output(Duration stall_timeout) {
+  // After an exception, no record may be sent twice.
+  Bytes records = std::exchange(tls_output_, {});
+  SSL_set_quiet_shutdown(tls_.get(), 1);
+  send_to_socket(records, stall_timeout);
+  SSL_set_quiet_shutdown(tls_.get(), 0);
+  records.clear();
+  tls_output_ = std::move(records);
+}
+
+void ClientSocket::send_to_socket(ByteSpan bytes, Duration stall_timeout) {
   TimePoint deadline = kNoDeadline;
   while (!bytes.empty()) {
-    // A write that had to wait must be repeated before anything else is sent.
-    if (tls_ && deadline == kNoDeadline) update_keys_if_due();
-    const size_t size = send_available(bytes);
-    bytes.remove_prefix(size);
-    if (size > 0) {
+    const std::optional<size_t> size = write_socket(bytes);
+    if (!size) throw ConnectionClosed{};
+    bytes.remove_prefix(*size);
+    if (*size > 0) {
       deadline = kNoDeadline;
       continue;
     }
@@ -112,17 +147,33 @@ void ClientSocket::wait_until_deadline(TimePoint deadline, TimePoint retry_time)
   Fiber::get_current().wait_for_wake(std::min(deadline, retry_time));
 }
 
-size_t ClientSocket::send_available(ByteSpan bytes) {
-  if (tls_) {
-    size_t size = 0;
-    const int result = SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &size);
-    if (result != 1) check_tls_result(result);
-    if (result == 1) ++record_count_;
-    return size;
-  }
-  const ssize_t size = send(socket_.get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  if (size < 0 && errno != EAGAIN) throw ConnectionClosed{};
-  return size < 0 ? 0 : size;
+BIO* ClientSocket::create_bio() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "client");
+    BIO_meth_set_read(method, [](BIO* bio, char* buffer, int capacity) {
+      const std::optional<size_t> size =
+          static_cast<ClientSocket*>(BIO_get_data(bio))->read_socket(buffer, capacity);
+      BIO_clear_retry_flags(bio);
+      if (size != 0) return static_cast<int>(size.value_or(0));
+      BIO_set_retry_read(bio);
+      return -1;
+    });
+    BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
+      Bytes& output = static_cast<ClientSocket*>(BIO_get_data(bio))->tls_output_;
+      BIO_clear_retry_flags(bio);
+      if (output.size() > kMaxTlsOutputSize) return -1;
+      output.append(data, size);
+      return size;
+    });
+    BIO_meth_set_ctrl(method,
+                      [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return method;
+  }();
+  BIO* bio = BIO_new(kMethod);
+  if (bio == nullptr) throw ConnectionClosed{};
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  return bio;
 }
 
 // OpenSSL never updates a key by itself, and neither does libpq, so the client is asked to update its own
@@ -137,18 +188,23 @@ void ClientSocket::update_keys_if_due() {
 void ClientSocket::start_tls(SSL_CTX& context, uint64_t records_per_key, TimePoint deadline) {
   records_per_key_ = records_per_key;
   tls_.reset(SSL_new(&context));
-  if (!tls_ || SSL_set_fd(tls_.get(), socket_.get_descriptor()) != 1) throw ConnectionClosed{};
-  BIO_set_callback_arg(SSL_get_rbio(tls_.get()), reinterpret_cast<char*>(&socket_));
-  BIO_set_callback_ex(SSL_get_rbio(tls_.get()), track_tls_reads);
-  for (int result = SSL_accept(tls_.get()); result != 1; result = SSL_accept(tls_.get())) {
-    check_tls_result(result);
-    wait_until_deadline(deadline);
+  if (!tls_) throw ConnectionClosed{};
+  BIO* bio = create_bio();
+  SSL_set_bio(tls_.get(), bio, bio);
+  while (true) {
+    const int result = SSL_accept(tls_.get());
+    if (result != 1) check_tls_result(result);
+    // The client may answer during this wait.
+    const bool has_output = !tls_output_.empty();
+    send_tls_output(deadline - TimePoint::clock::now());
+    if (result == 1) return clear_buffer(tls_output_, kMaxRetainedTlsOutputSize);
+    if (!has_output) wait_until_deadline(deadline);
   }
 }
 
 void ClientSocket::check_tls_result(int result) {
   const int error = SSL_get_error(tls_.get(), result);
-  if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) return;
+  if (error == SSL_ERROR_WANT_READ) return;
   // The error queue belongs to the thread, and SSL_get_error of the next connection would read it.
   ERR_clear_error();
   SSL_set_quiet_shutdown(tls_.get(), 1);

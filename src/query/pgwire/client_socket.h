@@ -40,13 +40,22 @@ class ClientSocket {
 
  private:
   void wait_until_deadline(TimePoint deadline, TimePoint retry_time = kNoDeadline) const;
-  size_t send_available(ByteSpan bytes);
+  void send_to_socket(ByteSpan bytes, Duration stall_timeout);
+  // These two do not wait. They return 0 if the socket is not ready, and nullopt if it is closed.
+  [[nodiscard]] std::optional<size_t> read_socket(char* buffer, size_t capacity);
+  [[nodiscard]] std::optional<size_t> write_socket(ByteSpan bytes);
+  // Through which OpenSSL reads the socket and appends to `tls_output_`.
+  [[nodiscard]] BIO* create_bio();
+  // Returns the size of the prefix of `bytes` that it has taken.
+  size_t encrypt_record(ByteSpan bytes, Duration stall_timeout);
+  void send_tls_output(Duration stall_timeout);
   void update_keys_if_due();
-  // Throws unless the TLS call that returned `result` only has to wait.
+  // Throws unless the TLS call that returned `result` only has to wait for input.
   void check_tls_result(int result);
 
   PolledSocket socket_;
   std::atomic<bool> refuses_waits_ = false;
+  Bytes tls_output_;  // Records that have not been sent.
   std::unique_ptr<SSL, TlsDeleter> tls_;
   uint64_t records_per_key_ = 0;
   // An upper bound for both directions since the last key update: a read or write handles at most one record.

@@ -4,7 +4,7 @@
 #include <absl/strings/match.h>
 
 #include "query/pgwire/field_reader.h"
-#include "query/sql/scanner.h"
+#include "query/sql/parser/scanner.h"
 
 namespace redoguard {
 namespace {

@@ -1,6 +1,7 @@
 #include <sys/socket.h>
 
 #include <deque>
+#include <thread>
 
 #include "query/pgwire/client_connection.h"
 #include "query/pgwire/testing/server_fixture.h"
@@ -80,6 +81,18 @@ TEST_F(ConnectionTest, UnavailableInstanceRefusesWith57P03) {
   EXPECT_EQ(WireClient(server_->get_port()).exchange_messages(make_startup_packet()), "E(57P03) EOF");
 }
 
+TEST_F(ConnectionTest, LoginWaitsWhileALeaseRenewalIsExpected) {
+  for (const auto& [mode, expected_response] :
+       {std::pair(AccessMode::kReadWrite, "R"), {AccessMode::kUnavailable, "E(57P03) EOF"}}) {
+    engine_.set_behavior({.access = {.expects_lease_renewal = true}});
+    WireClient client(server_->get_port());
+    client.send_bytes(make_startup_packet());
+    std::this_thread::sleep_for(100ms);  // The duration of the lapse.
+    engine_.set_behavior({.access = {.mode = mode}});
+    EXPECT_EQ(client.read_responses("R"), expected_response);
+  }
+}
+
 TEST_F(ConnectionTest, StandbySessionBecomesWritableAfterPromotion) {
   engine_.set_behavior({.access = kStandbyAccess});
   EXPECT_NE(connect_client("target_session_attrs=read-write").get_login_error(), "");
@@ -95,6 +108,13 @@ TEST_F(ConnectionTest, StandbyPastMaxLagGives55000) {
   EXPECT_EQ(client.run_query("SET max_standby_lag = '1s'; SELECT * FROM accounts"), "C(SET) E(55000) Z(I)");
   EXPECT_THAT(client.run_query("SET max_standby_lag = '2h'; SELECT * FROM accounts"),
               EndsWith("C(SELECT 3) Z(I)"));
+}
+
+TEST_F(ConnectionTest, CommitPointFromTheFutureExceedsEveryMaxLag) {
+  engine_.set_behavior({.access = kStandbyAccess, .lag = -1h});
+  WireClient client = connect_client();
+  EXPECT_THAT(client.run_query("SELECT * FROM accounts"), EndsWith("C(SELECT 3) Z(I)"));
+  EXPECT_EQ(client.run_query("SET max_standby_lag = '2h'; SELECT * FROM accounts"), "C(SET) E(55000) Z(I)");
 }
 
 TEST_F(ConnectionTest, NewGenerationClosesIdleSession) {

@@ -3,8 +3,8 @@
 #include <endian.h>
 
 #include "common/base/bytes.h"
-#include "query/sql/sql_error.h"
-#include "query/sql/value_codec.h"
+#include "query/sql/types/sql_error.h"
+#include "query/sql/types/value_codec.h"
 
 namespace redoguard {
 

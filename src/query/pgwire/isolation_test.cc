@@ -5,7 +5,7 @@ namespace {
 
 using testing::EndsWith;
 
-constexpr std::string_view kBeginWithPreview = "BEGIN; SELECT id FROM accounts WHERE id = 3 FOR UPDATE";
+constexpr std::string_view kBeginWithLockingRead = "BEGIN; SELECT id FROM accounts WHERE id = 3 FOR UPDATE";
 constexpr std::string_view kReadFirstAccount = "SELECT balance FROM accounts WHERE id = 1";
 constexpr std::string_view kReadSecondAccount = "SELECT balance FROM accounts WHERE id = 2";
 
@@ -22,10 +22,10 @@ class IsolationTest : public ServerFixture {
   }
 };
 
-TEST_F(IsolationTest, ReadOnlyModeKeepsPreviewedResultsForVerification) {
+TEST_F(IsolationTest, ReadOnlyModeKeepsResultsOfLockingReadForVerification) {
   WireClient client = connect_client();
   client.exchange_messages(make_parse(kReadSecondAccount, "read") + make_sync());
-  client.run_query(kBeginWithPreview);
+  client.run_query(kBeginWithLockingRead);
   client.run_query(kReadFirstAccount);
   client.run_query("SET TRANSACTION READ ONLY");
   commit_transfer();
@@ -33,7 +33,7 @@ TEST_F(IsolationTest, ReadOnlyModeKeepsPreviewedResultsForVerification) {
             "2 E(40001) Z(E)");
 }
 
-TEST_F(IsolationTest, PreviewedRowIsNotReturnedUnderOutdatedDescription) {
+TEST_F(IsolationTest, AccessedRowIsNotReturnedUnderOutdatedDescription) {
   settings_.thread_count = 1;
   restart_server();
   WireClient client = connect_client();
@@ -45,23 +45,24 @@ TEST_F(IsolationTest, PreviewedRowIsNotReturnedUnderOutdatedDescription) {
       "INSERT INTO accounts VALUES (100, 3)");
   ASSERT_THAT(client.exchange_messages(make_bind({}, "delete") + make_execute() + read),
               EndsWith("E(0A000) Z(I)"));
-  client.run_query(kBeginWithPreview);
-  EXPECT_EQ(client.exchange_messages(read), "2 E(0A000) Z(E)");
+  client.run_query(kBeginWithLockingRead);
+  EXPECT_EQ(client.exchange_messages(read), "E(0A000) Z(E)");
 }
 
-TEST_F(IsolationTest, ParseAfterPreviewDoesNotRevealLaterSchema) {
+TEST_F(IsolationTest, ParseAfterLockingReadDoesNotRevealLaterSchema) {
   for (const char* change : {"ALTER TABLE accounts RENAME id TO code", "DROP TABLE accounts"}) {
     WireClient client = connect_client();
     client.run_query("BEGIN; SELECT * FROM accounts FOR UPDATE");
-    engine_.advance_time(10s);
+    engine_.release_all_locks();
     commit_query(change);
-    EXPECT_EQ(client.exchange_messages(make_parse(fmt::format("SELECT *, '{}' FROM accounts", change)) +
-                                       make_describe('S') + make_sync()),
-              "E(40001) Z(E)");
+    // ParseComplete may precede the error, but no description may.
+    EXPECT_THAT(client.exchange_messages(make_parse(fmt::format("SELECT *, '{}' FROM accounts", change)) +
+                                         make_describe('S') + make_sync()),
+                testing::AnyOf("1 E(40001) Z(E)", "E(40001) Z(E)"));
   }
 }
 
-TEST_F(IsolationTest, PreviewSeesOwnInsertAfterTruncate) {
+TEST_F(IsolationTest, LockingReadSeesOwnInsertAfterTruncate) {
   constexpr std::string_view kLockingRead = "SELECT balance FROM accounts WHERE id = 7 FOR UPDATE";
   settings_.thread_count = 1;
   restart_server();
@@ -72,9 +73,9 @@ TEST_F(IsolationTest, PreviewSeesOwnInsertAfterTruncate) {
   EXPECT_EQ(client.run_query(kLockingRead), "T(balance) D(70) C(SELECT 1) Z(T)");
 }
 
-TEST_F(IsolationTest, PreviewVerifiesRowCountsOfEarlierWrites) {
+TEST_F(IsolationTest, LockingReadVerifiesRowCountsOfEarlierWrites) {
   WireClient client = connect_client();
-  client.run_query(kBeginWithPreview);
+  client.run_query(kBeginWithLockingRead);
   ASSERT_EQ(client.run_query("DELETE FROM accounts WHERE id = 1 AND balance = 100"), "C(DELETE 1) Z(T)");
   commit_transfer();
   EXPECT_EQ(client.run_query(kReadSecondAccount), "E(40001) Z(E)");
@@ -85,14 +86,15 @@ TEST_F(IsolationTest, RevealedScnHoldsForLockingReadsAndTheLastRound) {
   client.run_query("BEGIN");
   const std::string scn_responses = client.run_query("SELECT current_scn()");
   commit_transfer();
-  EXPECT_THAT(client.run_query(fmt::format("{} FOR UPDATE", kReadFirstAccount)),
+  EXPECT_THAT(client.run_query("SELECT balance FROM accounts WHERE id = 3 FOR UPDATE"),
               EndsWith("D(100) C(SELECT 1) Z(T)"));
   EXPECT_EQ(client.run_query("SELECT current_scn()"), scn_responses);
+  EXPECT_EQ(client.run_query(fmt::format("{} FOR UPDATE", kReadFirstAccount)), "E(40001) Z(E)");
 
   client.run_query("ROLLBACK; BEGIN; SELECT current_scn()");
   commit_transfer();
   EXPECT_THAT(client.run_query("DELETE FROM accounts WHERE id = 1 RETURNING balance; COMMIT"),
-              EndsWith("E(40001) Z(I)"));
+              EndsWith("E(40001) Z(E)"));
 }
 
 TEST_F(IsolationTest, RepeatedReadAndCommitRequireLease) {
@@ -134,6 +136,17 @@ TEST_F(IsolationTest, PortalDoesNotSeeCommitsAfterItsBind) {
   client.exchange_messages(make_portal(kReadFirstAccount, "rows") + make_sync());
   commit_transfer();
   EXPECT_EQ(client.exchange_messages(make_execute("rows") + make_sync()), "D(100) C(SELECT 1) Z(T)");
+}
+
+TEST_F(IsolationTest, ShowPortalReturnsItsRowOnce) {
+  WireClient client = connect_client();
+  client.run_query("BEGIN; SET application_name = 'a'");
+  client.exchange_messages(make_parse("SHOW application_name") + make_bind({}, "", "show") + make_sync());
+  // The SELECT rewinds the round.
+  EXPECT_EQ(client.exchange_messages(make_execute("show") + make_execute("show") +
+                                     make_statement("SELECT count(*) FROM accounts") + make_sync()),
+            "D(a) C(SHOW) C(SHOW) 1 2 D(3) C(SELECT 1) Z(T)");
+  EXPECT_EQ(client.exchange_messages(make_execute("show") + make_sync()), "C(SHOW) Z(T)");
 }
 
 TEST_F(IsolationTest, ErrorOfBoundPortalAnswersItsExecute) {

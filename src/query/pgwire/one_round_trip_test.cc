@@ -41,6 +41,9 @@ TEST_F(OneRoundTripTest, SessionCommandKeepsLaterResultsReplaceable) {
     EXPECT_THAT(
         run_query(fmt::format("{}; {} RETURNING balance, repeat('x', 70000); COMMIT", commands, kIncrement)),
         EndsWith(fmt::format("D({},) C(UPDATE 3) C(COMMIT) Z(I)", ++balance)));
+    EXPECT_THAT(run_query(fmt::format("{}; {}; SELECT balance, repeat('x', 70000) FROM accounts; COMMIT",
+                                      commands, kIncrement)),
+                EndsWith(fmt::format("D({},) C(SELECT 3) C(COMMIT) Z(I)", ++balance)));
   }
 }
 
@@ -128,17 +131,17 @@ TEST_F(OneRoundTripTest, FailedReadOfLargeResultDoesNotDenyTheCommit) {
 }
 
 TEST_F(OneRoundTripTest, LargeResultAfterRollbackToIsCompleteHoweverTheRoundEnds) {
-  const std::string query =
-      fmt::format("BEGIN; SAVEPOINT s; DELETE FROM accounts; ROLLBACK TO s; {} RETURNING balance, {};",
-                  kIncrement, kLargeColumns);
-  const std::string snapshot_rows = "repeat) D(101,,) D(101,,) D(101,,) C(UPDATE 3) ";
+  const std::string query = fmt::format(
+      "BEGIN; SAVEPOINT s; DELETE FROM accounts; ROLLBACK TO s; {}; SELECT balance, {} FROM accounts;",
+      kIncrement, kLargeColumns);
+  const std::string snapshot_rows = "repeat) D(101,,) D(101,,) D(101,,) C(SELECT 3) ";
   EXPECT_THAT(run_query(query), EndsWith(snapshot_rows + "Z(T)"));
   EXPECT_THAT(run_query(query + "ROLLBACK"), EndsWith(snapshot_rows + "C(ROLLBACK) Z(I)"));
   EXPECT_THAT(run_query(query + "RELEASE t"), EndsWith(snapshot_rows + "E(3B001) Z(E)"));
   EXPECT_THAT(run_query(query + "ROLLBACK TO s; COMMIT"),
               EndsWith(snapshot_rows + "C(ROLLBACK) C(COMMIT) Z(I)"));
   EXPECT_THAT(run_query(query + "COMMIT"),
-              EndsWith("repeat) D(102,,) D(102,,) D(102,,) C(UPDATE 3) C(COMMIT) Z(I)"));
+              EndsWith("repeat) D(102,,) D(102,,) D(102,,) C(SELECT 3) C(COMMIT) Z(I)"));
 }
 
 TEST_F(OneRoundTripTest, WriteBeforeALargeResultOfALaterRoundRunsOnce) {
@@ -172,6 +175,58 @@ TEST_F(OneRoundTripTest, CurrentRowsAreDividedAmongTheFetchesOfAPortal) {
             "1 2 2 D(1,101) s 1 2 C(UPDATE 3) D(1,101) D(2,101) s D(2,101) s D(3,101) C(SELECT 1) C(SELECT "
             "0) Z(I)");
   EXPECT_EQ(read_current_balances(), "D(102) D(102) D(102)");
+}
+
+TEST_F(OneRoundTripTest, LargeResultIsDividedAmongTheFetchesOfAPortal) {
+  EXPECT_EQ(exchange_messages(make_parse(fmt::format("SELECT id, balance, {} FROM accounts", kLargeColumns)) +
+                              make_bind() + make_execute("", 1) + make_execute("", 2) + make_execute("", 1) +
+                              make_execute() + make_statement(kIncrement) + make_sync()),
+            "1 2 D(1,101,,) s D(2,101,,) D(3,101,,) s C(SELECT 0) C(SELECT 0) 1 2 C(UPDATE 3) Z(I)");
+  EXPECT_EQ(read_current_balances(), "D(102) D(102) D(102)");
+}
+
+TEST_F(OneRoundTripTest, LargeResultOfAWriteThatIsFetchedInPartsCommitsOnce) {
+  const Bytes large_query = make_statement(fmt::format("SELECT balance, {} FROM accounts", kLargeColumns));
+  EXPECT_EQ(exchange_messages(large_query + make_parse(kIncrement + " RETURNING balance") + make_bind() +
+                              make_execute("", 1) + make_execute("", 1) + make_sync()),
+            "1 2 D(101,,) D(101,,) D(101,,) C(SELECT 3) 1 2 D(102) s D(102) s Z(I)");
+  EXPECT_EQ(read_current_balances(), "D(102) D(102) D(102)");
+}
+
+TEST_F(OneRoundTripTest, LargeResultThatIsFetchedAfterALaterWriteKeepsItsOrder) {
+  const Bytes parse = make_parse(fmt::format("SELECT id, balance, {} FROM accounts", kLargeColumns));
+  EXPECT_EQ(exchange_messages(parse + make_bind({}, "", "early") + make_execute("early", 1) +
+                              make_statement(kIncrement) + make_execute("early") + make_sync()),
+            "1 2 D(1,101,,) s 1 2 C(UPDATE 3) D(2,101,,) D(3,101,,) C(SELECT 2) Z(I)");
+  EXPECT_EQ(read_current_balances(), "D(102) D(102) D(102)");
+}
+
+// The rows of "first" and "second" exceed the buffers of one pass.
+TEST_F(OneRoundTripTest, LargeResultsThatAreFetchedInReverseOrderCommitOnce) {
+  const Bytes parse = make_parse(fmt::format("SELECT id, balance, {} FROM accounts", kLargeColumns));
+  EXPECT_EQ(exchange_messages(parse + make_bind({}, "", "first") + make_bind({}, "", "second") +
+                              make_execute("first", 1) + make_statement(kIncrement + " RETURNING balance") +
+                              make_execute("second") + make_execute("first", 1) + make_execute("second") +
+                              make_execute("first") + make_sync()),
+            "1 2 2 D(1,101,,) s 1 2 D(102) D(102) D(102) C(UPDATE 3) D(1,101,,) D(2,101,,) D(3,101,,) "
+            "C(SELECT 3) D(2,101,,) s C(SELECT 0) D(3,101,,) C(SELECT 1) Z(I)");
+  EXPECT_EQ(read_current_balances(), "D(102) D(102) D(102)");
+}
+
+TEST_F(OneRoundTripTest, ErrorAfterDiscardedRowsRecursInTheRepetition) {
+  WireClient client = connect_client();
+  const Bytes parse = make_parse(fmt::format("SELECT balance, {} FROM accounts", kLargeColumns));
+  // With a cached plan, only the second fetch opens a snapshot.
+  client.exchange_messages(parse + make_sync());
+  const uint64_t snapshot_count = engine_.get_counters().snapshot_count;
+  client.send_bytes(parse + make_bind() + make_execute("", 1) + make_execute());
+  wait_until([&] { return engine_.get_counters().snapshot_count > snapshot_count; });
+  // Only the open snapshot has a divisor of 0. A new one would lack the next commit.
+  run_query(kIncrement);
+  EXPECT_EQ(remove_padding(client.exchange_messages(
+                make_statement("UPDATE accounts SET balance = 1 / (balance - 100)") + make_sync())),
+            "1 2 D(100,,) s D(100,,) D(100,,) C(SELECT 2) 1 2 E(22012) Z(I)");
+  EXPECT_EQ(client.run_query("SELECT sum(balance) FROM accounts"), "T(sum) D(303) C(SELECT 1) Z(I)");
 }
 
 }  // namespace

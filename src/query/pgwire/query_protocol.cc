@@ -53,8 +53,8 @@ void QueryProtocol::serve_requests() {
       process_message(message);
       message_ = nullptr;
     }
-    if (!charge_retained_input() && !coordinator_.is_rewind_pending())
-      std::ignore = coordinator_.release_input();
+    if (!charge_retained_input() && !coordinator_.is_rewind_pending() && coordinator_.release_input())
+      session_.send_output();
     if (const std::optional<uint64_t> position = coordinator_.take_rewind_position()) {
       reader_.rewind_input(*position);
     } else if (is_skipping_until_sync_ && !reader_.has_buffered_input()) {
@@ -67,8 +67,9 @@ void QueryProtocol::serve_requests() {
 bool QueryProtocol::charge_retained_input() {
   const std::optional<uint64_t> retained_position = coordinator_.get_retained_position();
   const uint64_t retained_size = retained_position ? reader_.get_position() - *retained_position : 0;
+  const size_t state_size = retained_position ? coordinator_.get_retained_state_size() : 0;
   // The buffer is copied when it grows.
-  return retained_size <= kMaxRetainedInputSize && retention_charge_.set_size(2 * retained_size);
+  return retained_size <= kMaxRetainedInputSize && retention_charge_.set_size(2 * retained_size + state_size);
 }
 
 bool QueryProtocol::is_idle() const {

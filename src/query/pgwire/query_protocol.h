@@ -27,7 +27,7 @@ class QueryProtocol {
   [[nodiscard]] bool is_idle() const;
 
  private:
-  // Returns false if the input that a rewind needs is too large to be kept.
+  // Returns false if the input and the state that a rewind needs are too large to be kept.
   bool charge_retained_input();
   void process_message(const FrontendMessage& message);
   // Returns false after an error or a rewind.

@@ -5,7 +5,7 @@ namespace {
 
 using testing::EndsWith;
 
-constexpr std::string_view kIncrement = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
+constexpr std::string_view kIncrementStatement = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
 constexpr std::string_view kReadBalance = "SELECT balance FROM accounts WHERE id = 1";
 
 class RetryTest : public ServerFixture {
@@ -18,7 +18,7 @@ class RetryTest : public ServerFixture {
   WireClient connect_after_conflict() {
     WireClient client = connect_client();
     client.run_query(fmt::format("BEGIN; {}", kReadBalance));
-    commit_query(kIncrement);
+    commit_query(kIncrementStatement);
     EXPECT_EQ(client.run_query("DELETE FROM accounts; COMMIT"), "E(40001) Z(I)");
     return client;
   }
@@ -27,7 +27,7 @@ class RetryTest : public ServerFixture {
 TEST_F(RetryTest, PlainReadsAfterConflictStayOnOneSnapshot) {
   WireClient client = connect_after_conflict();
   client.run_query(fmt::format("BEGIN; {}", kReadBalance));
-  commit_query(kIncrement);
+  commit_query(kIncrementStatement);
   EXPECT_EQ(client.run_query("SELECT sum(balance) FROM accounts"), "T(sum) D(301) C(SELECT 1) Z(T)");
   EXPECT_EQ(client.run_query(kReadBalance), "T(balance) D(101) C(SELECT 1) Z(T)");
 }
@@ -35,14 +35,14 @@ TEST_F(RetryTest, PlainReadsAfterConflictStayOnOneSnapshot) {
 TEST_F(RetryTest, RetryReadsCurrentValueOfEachRowThatItReserves) {
   WireClient client = connect_after_conflict();
   client.run_query("BEGIN; SELECT id FROM accounts");
-  commit_query(kIncrement);
+  commit_query(kIncrementStatement);
   EXPECT_EQ(client.run_query(kReadBalance), "T(balance) D(102) C(SELECT 1) Z(T)");
   EXPECT_EQ(client.run_query("DELETE FROM accounts; COMMIT"), "C(DELETE 3) C(COMMIT) Z(I)");
 }
 
 TEST_F(RetryTest, DiscardAllForgetsConflictsAndLastCommit) {
   WireClient client = connect_after_conflict();
-  client.run_query(kIncrement);
+  client.run_query(kIncrementStatement);
   client.run_query("DISCARD ALL");
   const uint64_t submission_count = engine_.get_counters().submission_count;
   client.run_query(fmt::format("BEGIN; {}", kReadBalance));
@@ -52,22 +52,24 @@ TEST_F(RetryTest, DiscardAllForgetsConflictsAndLastCommit) {
 
 TEST_F(RetryTest, OneRoundTripCommitsAlthoughEverySnapshotIsOutdated) {
   WireClient client = connect_client();
-  commit_query(kIncrement);
+  commit_query(kIncrementStatement);
   engine_.set_behavior({.snapshot_scn_lag = 1});
-  EXPECT_EQ(client.run_query(
-                fmt::format("SELECT current_user, balance FROM accounts WHERE id = 1; {}", kIncrement)),
+  EXPECT_EQ(client.run_query(fmt::format("SELECT current_user, balance FROM accounts WHERE id = 1; {}",
+                                         kIncrementStatement)),
             "T(current_user,balance) D(writer,101) C(SELECT 1) C(UPDATE 1) Z(I)");
-  EXPECT_EQ(client.run_query(fmt::format("COPY ({}) TO STDOUT (HEADER); {}", kReadBalance, kIncrement)),
-            "H d(balance\n) d(102\n) c C(COPY 1) C(UPDATE 1) Z(I)");
-  const std::string update = fmt::format("{} AND now() > '2020-01-01 12:00 Asia/Shanghai'", kIncrement);
+  EXPECT_EQ(
+      client.run_query(fmt::format("COPY ({}) TO STDOUT (HEADER); {}", kReadBalance, kIncrementStatement)),
+      "H d(balance\n) d(102\n) c C(COPY 1) C(UPDATE 1) Z(I)");
+  const std::string update =
+      fmt::format("{} AND now() > '2020-01-01 12:00 Asia/Shanghai'", kIncrementStatement);
   EXPECT_EQ(client.exchange_messages(make_parse(update + " RETURNING balance") + make_bind() +
                                      make_execute("", 1) + make_sync()),
             "1 2 D(104) s Z(I)");
   EXPECT_TRUE(client.run_query(update + " RETURNING repeat('x', 100000), balance")
                   .ends_with("x,105) C(UPDATE 1) Z(I)"));
-  EXPECT_EQ(
-      client.run_query(fmt::format("SELECT current_user; {} RETURNING 1 / (balance - 106)", kIncrement)),
-      "T(current_user) D(writer) C(SELECT 1) T(?column?) E(22012) Z(I)");
+  EXPECT_EQ(client.run_query(
+                fmt::format("SELECT current_user; {} RETURNING 1 / (balance - 106)", kIncrementStatement)),
+            "T(current_user) D(writer) C(SELECT 1) T(?column?) E(22012) Z(I)");
   engine_.set_behavior({});
   EXPECT_EQ(read_balances(), "D(105) D(100) D(100)");
 }
@@ -112,7 +114,8 @@ TEST_F(RetryTest, NameThatRefusedCommitHasRedefinedIsRemoved) {
   const Bytes execution = make_bind({}, "s") + make_execute() + make_sync();
   client.exchange_messages(make_parse("DELETE FROM accounts", "s") + make_sync());
   engine_.set_behavior({.commit_outcome = CommitOutcome::kUnavailable});
-  client.exchange_messages(make_message('C', Bytes("Ss\0", 3)) + make_parse(kIncrement, "s") + execution);
+  client.exchange_messages(make_message('C', Bytes("Ss\0", 3)) + make_parse(kIncrementStatement, "s") +
+                           execution);
   engine_.set_behavior({});
   EXPECT_EQ(client.exchange_messages(execution), "E(26000) Z(I)");
 }

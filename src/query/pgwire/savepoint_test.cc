@@ -58,7 +58,33 @@ TEST_F(SavepointTest, PlanningErrorIsVerified) {
             kConflict);
 }
 
-TEST_F(SavepointTest, ErrorsOfSessionAnswersDoNotPreventCommit) {
+TEST_F(SavepointTest, CopyInputErrorIsVerified) {
+  WireClient client = connect_client();
+  const auto commit_after_copy = [&](const Bytes& copy_request, const Bytes& sync,
+                                     std::string_view concurrent_statement) {
+    client.run_query("DROP TABLE IF EXISTS notes; CREATE TABLE notes (body varchar(4)); DEALLOCATE ALL");
+    EXPECT_EQ(client.exchange_messages(make_parse("COPY notes FROM STDIN", "copy") + make_sync()), "1 Z(I)");
+    client.run_query("BEGIN; SAVEPOINT first");
+    client.exchange_messages(copy_request, "G");
+    EXPECT_EQ(client.exchange_messages(make_message('d', "abcdef\n") + make_message('c') + sync),
+              "E(22001) Z(E)");
+    client.run_query(fmt::format("ROLLBACK TO first; {}", kChangeFirstAccount));
+    EXPECT_THAT(connect_client().run_query(concurrent_statement), testing::Not(HasSubstr("E(")));
+    return client.run_query("COMMIT");
+  };
+  const std::vector<std::pair<Bytes, Bytes>> cases = {{make_query("COPY notes FROM STDIN"), ""},
+                                                      {make_bind({}, "copy") + make_execute(), make_sync()}};
+  for (const auto& [copy_request, sync] : cases) {
+    SCOPED_TRACE(copy_request[0]);
+    EXPECT_EQ(commit_after_copy(copy_request, sync, "INSERT INTO notes VALUES ('a')"), kCommitted);
+    EXPECT_EQ(commit_after_copy(copy_request, sync, "ALTER TABLE notes ALTER body TYPE varchar(8)"),
+              kConflict);
+    EXPECT_EQ(commit_after_copy(copy_request, sync, "DROP TABLE notes"), kConflict);
+  }
+  EXPECT_EQ(read_balances(), "D(102) D(100) D(100)");
+}
+
+TEST_F(SavepointTest, ErrorsOfStatementInputsDoNotPreventCommit) {
   EXPECT_EQ(commit_after_rollback("SELECT current_setting('missing') FROM accounts", ""), kCommitted);
   EXPECT_EQ(commit_after_rollback("SELECT '2024-01-01 1:00 No/Zone'::timestamptz FROM accounts", ""),
             kCommitted);
@@ -91,7 +117,7 @@ TEST_F(SavepointTest, ReleasedSavepointKeepsTransactionInOneProgram) {
   EXPECT_EQ(engine_.get_counters().snapshot_count, snapshot_count);
 }
 
-TEST_F(SavepointTest, RollbackUndoesPreviewedWrites) {
+TEST_F(SavepointTest, RollbackUndoesWritesOfLockingRead) {
   WireClient client = connect_client();
   for (const std::string_view read : {"SELECT 1", "COPY accounts TO STDOUT"}) {
     client.run_query("BEGIN; SELECT * FROM accounts WHERE id = 1 FOR UPDATE");

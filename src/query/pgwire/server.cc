@@ -1,5 +1,6 @@
 #include "query/pgwire/server.h"
 
+#include <openssl/ssl.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
@@ -26,7 +27,9 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 struct SessionThread {
   explicit SessionThread(ServerState& server)
       : environment{server.engine, server.settings.session, server.transaction_budget,
-                    server.portal_stack_budget} {}
+                    server.portal_stack_budget} {
+    environment.sequence_allocator = server.sequence_allocator;
+  }
 
   SessionEnvironment environment;
   std::atomic<uint64_t> connection_count = 0;
@@ -98,6 +101,13 @@ class ThreadedServer final : public PgwireServer {
       statistics.slow_transaction_count += counters.slow_transaction_count;
       statistics.latencies.add_latencies(counters.latencies);
     }
+    if (const std::shared_ptr<SSL_CTX> context = state_.get_tls_context()) {
+      int day_count = 0;
+      int second_count = 0;
+      const X509* certificate = SSL_CTX_get0_certificate(context.get());
+      if (ASN1_TIME_diff(&day_count, &second_count, nullptr, X509_get0_notAfter(certificate)) == 1)
+        statistics.certificate_lifetime = std::chrono::days(day_count) + std::chrono::seconds(second_count);
+    }
     return statistics;
   }
 
@@ -107,6 +117,15 @@ class ThreadedServer final : public PgwireServer {
 
   SignalOutcome deliver_signal(const SignalRequest& request) override {
     return state_.session_registry.deliver_signal(request);
+  }
+
+  Result<> reload_certificate() override {
+    if (!state_.get_tls_context()) return {};
+    return create_tls_context(state_.settings.tls_certificate_file, state_.settings.tls_key_file)
+        .map([this](TlsContext context) {
+          const std::lock_guard lock(state_.tls_mutex);
+          state_.tls_context = std::move(context);
+        });
   }
 
   void drain_connections(Duration timeout) override {

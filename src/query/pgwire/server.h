@@ -55,6 +55,7 @@ class PgwireServer {
     uint64_t unknown_commit_count = 0;
     uint64_t slow_transaction_count = 0;
     CommitLatencies latencies;
+    std::optional<std::chrono::seconds> certificate_lifetime;  // What remains; negative once it has expired.
   };
 
   // Listens on return. `engine` must outlive the server.
@@ -67,6 +68,8 @@ class PgwireServer {
   // `callback` runs on a session thread, or never if the server stops or cannot map a stack.
   virtual void describe_sessions(std::function<void(std::vector<sql::SessionDescription>)> callback) = 0;
   virtual SignalOutcome deliver_signal(const SignalRequest& request) = 0;
+  // Later connections use the current TLS files. A failure changes nothing.
+  [[nodiscard]] virtual Result<> reload_certificate() = 0;
   // Stops accepting, and closes each session with 57P01 once it is outside a transaction. Blocks until all
   // are closed or `timeout` has passed.
   virtual void drain_connections(Duration timeout) = 0;

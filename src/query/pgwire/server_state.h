@@ -1,11 +1,14 @@
 #pragma once
 
+#include <mutex>
+
 #include "query/pgwire/client_socket.h"
 #include "query/pgwire/message_reader.h"
-#include "query/pgwire/scram.h"
 #include "query/pgwire/server.h"
 #include "query/pgwire/session_registry.h"
 #include "query/pgwire/user_registry.h"
+#include "query/session/sequence_allocator.h"
+#include "query/sql/access/scram.h"
 
 namespace redoguard {
 
@@ -16,7 +19,8 @@ inline constexpr uint64_t kMaxExcessConnectionCount = 256;
 struct ServerState {
   const PgwireSettings settings;
   Engine& engine;
-  const TlsContext tls_context;  // nullptr without a certificate.
+  std::shared_ptr<SSL_CTX> tls_context;  // nullptr without a certificate.
+  mutable std::mutex tls_mutex;          // Guards `tls_context`.
   MemoryBudget input_budget{.limit = settings.large_input_memory_limit};
   MemoryBudget transaction_budget{.limit = settings.large_transaction_memory_limit};
   MemoryBudget portal_stack_budget{
@@ -24,11 +28,17 @@ struct ServerState {
                Coroutine::kStackSize};
   UserRegistry user_registry{settings.users_file};
   SessionRegistry session_registry{settings.session.origin};
+  const std::shared_ptr<SequenceAllocator> sequence_allocator = std::make_shared<SequenceAllocator>();
   std::atomic<bool> is_draining = false;
   std::atomic<uint64_t> connection_count = 0;  // Without the excess ones.
   std::atomic<uint64_t> excess_connection_count = 0;
   std::atomic<uint64_t> accepted_connection_count = 0;
   std::atomic<uint64_t> authentication_failure_count = 0;
+
+  [[nodiscard]] std::shared_ptr<SSL_CTX> get_tls_context() const {
+    const std::lock_guard lock(tls_mutex);
+    return tls_context;
+  }
 };
 
 }  // namespace redoguard

@@ -1,6 +1,8 @@
 #include "query/session/session_memory.h"
 
 #include "query/pgwire/testing/server_fixture.h"
+#include "query/session/portal.h"
+#include "query/session/response_slot.h"
 
 namespace redoguard {
 namespace {
@@ -24,6 +26,22 @@ class SessionMemoryTest : public ServerFixture {
 
   static Bytes make_first_fetch(std::string_view portal_name) {
     return make_bind({}, "", portal_name) + make_execute(portal_name, 1);
+  }
+
+  // The responses have 2 MB.
+  static Bytes make_descriptions() {
+    Bytes request = make_parse(fmt::format("SELECT {}", fmt::join(std::vector(1000, 1), ",")));
+    for (int index = 0; index < 80; ++index) request += make_describe('S');
+    return request;
+  }
+
+  // The server releases the memory of a round by sending its responses.
+  void expect_response_before_sync(ByteSpan request) {
+    WireClient client = connect_client();
+    ASSERT_EQ(client.exchange_messages(request, "1"), "1");
+    const std::string responses = client.exchange_messages(make_sync());
+    EXPECT_EQ(responses.find(" E("), std::string::npos);
+    EXPECT_TRUE(responses.ends_with("Z(I)") || responses.ends_with("Z(T)"));
   }
 
   MemoryCharge other_sessions_charge_{SessionMemory::get_budget()};
@@ -68,12 +86,12 @@ TEST_F(SessionMemoryTest, WideRowIsCharged) {
 
 TEST_F(SessionMemoryTest, HeldOutputIsChargedAndNeedsNoBudget) {
   const Bytes query = make_query(
-      "BEGIN; SAVEPOINT s; ROLLBACK TO s; UPDATE accounts SET balance = balance + 1 "
-      "RETURNING repeat('x', 16000000), balance; COMMIT");
+      "BEGIN; SAVEPOINT s; ROLLBACK TO s; UPDATE accounts SET balance = balance + 1;"
+      "SELECT repeat('x', 16000000), balance FROM accounts; COMMIT");
   WireClient client = connect_client();
   client.run_query("UPDATE accounts SET balance = 0");
   engine_.set_behavior({.snapshot_scn_lag = 1});
-  EXPECT_TRUE(client.exchange_messages(query).ends_with("x,1) C(UPDATE 3) C(COMMIT) Z(I)"));
+  EXPECT_TRUE(client.exchange_messages(query).ends_with("x,1) C(SELECT 3) C(COMMIT) Z(I)"));
 
   engine_.set_behavior({.holds_commits = true});
   other_sessions_charge_.release_memory();
@@ -82,9 +100,66 @@ TEST_F(SessionMemoryTest, HeldOutputIsChargedAndNeedsNoBudget) {
   wait_until([&] { return engine_.get_counters().submission_count > submission_count; });
   EXPECT_GE(SessionMemory::get_budget().used_size, 48'000'000);
   engine_.set_behavior({});
-  EXPECT_TRUE(client.read_responses().ends_with("x,2) C(UPDATE 3) C(COMMIT) Z(I)"));
+  EXPECT_TRUE(client.read_responses().ends_with("x,2) C(SELECT 3) C(COMMIT) Z(I)"));
   client.run_query("SELECT 1");
   EXPECT_EQ(SessionMemory::get_budget().used_size, 0);
+}
+
+// The 30 MB of the portal and the 45 MB of the UPDATE exceed SessionMemory::kUnchargedSize together.
+TEST_F(SessionMemoryTest, BufferOfALateFetchIsEvictedForAWideRow) {
+  std::string responses = connect_client().exchange_messages(
+      make_parse("SELECT balance, repeat('x', 10000000) FROM accounts") + make_bind({}, "", "late") +
+      make_statement("UPDATE accounts SET balance = balance + 1 WHERE id = 1 RETURNING balance, "
+                     "repeat('x', 15000000), repeat('x', 15000000), repeat('x', 15000000)") +
+      make_execute("late") + make_sync());
+  std::erase(responses, 'x');
+  EXPECT_EQ(responses, "1 2 1 2 D(101,,,) C(UPDATE 1) D(100,) D(100,) D(100,) C(SELECT 3) Z(I)");
+  EXPECT_EQ(read_balances(), "D(101) D(100) D(100)");
+}
+
+TEST_F(SessionMemoryTest, DescriptionsWithoutBudgetAreSentBeforeSync) {
+  expect_response_before_sync(make_descriptions());
+}
+
+TEST_F(SessionMemoryTest, HeldDescriptionsWithoutBudgetAreSentBeforeSync) {
+  settings_.large_transaction_memory_limit = kMebibyte;
+  restart_server();
+  expect_response_before_sync(make_statement("BEGIN") + make_statement("SAVEPOINT s") +
+                              make_statement("ROLLBACK TO s") + make_descriptions());
+}
+
+TEST_F(SessionMemoryTest, UndoLogAndUnsentFetchesAreCharged) {
+  settings_.large_transaction_memory_limit = kMebibyte;
+  restart_server();
+  for (const Bytes& message : {make_parse(""), make_bind(), make_execute()}) {
+    SCOPED_TRACE(message[0]);
+    Bytes request = make_statement("UPDATE accounts SET balance = 0 RETURNING id");
+    for (int index = 0; index < 12'000; ++index) request += message;
+    expect_response_before_sync(request);
+  }
+}
+
+// A round that exceeded the budget would send the rows of an outdated snapshot, and then get 40001.
+TEST_F(SessionMemoryTest, UnusedCapacityOfARoundIsNotCharged) {
+  other_sessions_charge_.release_memory();
+  settings_.large_transaction_memory_limit = 2 * kMebibyte;
+  restart_server();
+  constexpr size_t kChangeSize = sizeof(std::string) + sizeof(std::shared_ptr<Portal>);
+  const std::vector<std::pair<Bytes, size_t>> cases = {{make_execute(), sizeof(ReplaceableResult)},
+                                                       {make_bind(), kChangeSize + sizeof(Portal)}};
+  for (const auto& [message, state_size] : cases) {
+    SCOPED_TRACE(message[0]);
+    const size_t message_count =
+        settings_.large_transaction_memory_limit * 9 / 10 / (2 * message.size() + state_size);
+    Bytes request = make_statement("UPDATE accounts SET balance = balance + 1 RETURNING balance");
+    for (size_t index = 0; index < message_count; ++index) request += message;
+    WireClient client = connect_client();
+    client.run_query("UPDATE accounts SET balance = balance + 1");
+    engine_.set_behavior({.snapshot_scn_lag = 1});
+    const std::string responses = client.exchange_messages(request + make_sync());
+    EXPECT_EQ(responses.find("E("), std::string::npos) << responses.substr(responses.find("E("));
+    EXPECT_NE(responses.find("C(UPDATE 3)"), std::string::npos);
+  }
 }
 
 TEST_F(SessionMemoryTest, VariablesOfSavepointsAreCharged) {
@@ -109,7 +184,7 @@ TEST_F(SessionMemoryTest, LoggedVariablesAreCharged) {
   client.run_query("CREATE TABLE samples (id int); INSERT INTO samples VALUES (1)");
   client.run_query(fmt::format("BEGIN; SET search_path = '{:<100000}'", "public"));
   const std::vector<std::string_view> statements(
-      20, "SELECT current_setting('search_path') IS NULL FROM samples");
+      20, "SELECT current_setting('search_path') IS NULL FROM public.samples");
   EXPECT_THAT(client.run_query(fmt::format("{}", fmt::join(statements, ";"))), EndsWith("E(53200) Z(E)"));
 }
 

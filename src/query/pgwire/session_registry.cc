@@ -1,7 +1,7 @@
 #include "query/pgwire/session_registry.h"
 
 #include "common/fiber/scheduler.h"
-#include "query/pgwire/scram.h"
+#include "query/sql/access/scram.h"
 
 namespace redoguard {
 namespace {

@@ -1,6 +1,6 @@
 #include "query/pgwire/session_report.h"
 
-#include "query/sql/text.h"
+#include "query/sql/types/text.h"
 
 namespace redoguard {
 namespace {
@@ -22,6 +22,7 @@ sql::SessionDescription make_session_description(Session& session, const ClientA
                               .client_port = address.port,
                               .login_time = login_time,
                               .state = get_state_name(activity.is_active, transaction.block)};
+  details.lock_owner_id = activity.lock_owner_id;
   if (transaction.start_time != WallTime{}) details.transaction_start_time = transaction.start_time;
   // The times of `activity` come from the coarse clock, which is behind the exact one.
   const WallTime query_start_time =

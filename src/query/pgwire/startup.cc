@@ -9,7 +9,9 @@
 #include "query/program/backend_messages.h"
 #include "query/session/errors.h"
 #include "query/session/session_log.h"
-#include "query/sql/value_codec.h"
+#include "query/sql/types/datetime.h"
+#include "query/sql/types/name.h"
+#include "query/sql/types/value_codec.h"
 
 namespace redoguard {
 namespace {
@@ -18,6 +20,7 @@ constexpr uint32_t kProtocolVersion = 3 << 16;
 constexpr uint32_t kCancelRequestCode = 80877102;
 constexpr uint32_t kSslRequestCode = 80877103;
 constexpr uint32_t kGssEncryptionRequestCode = 80877104;
+constexpr Duration kLeasePollInterval = 10ms;
 
 enum class AuthenticationStep : uint32_t { kOk = 0, kSasl = 10, kSaslContinue = 11, kSaslFinal = 12 };
 
@@ -55,8 +58,13 @@ void parse_options(std::string_view options, AdmittedClient& client) {
 class StartupExchange {
  public:
   StartupExchange(ServerState& server, ClientSocket& socket, MessageReader& reader,
-                  const ClientAddress& address, TimePoint deadline)
-      : server_(server), socket_(socket), reader_(reader), address_(address), deadline_(deadline) {}
+                  const ClientAddress& address, TimePoint deadline, RoleLoginReader read_role)
+      : server_(server),
+        socket_(socket),
+        reader_(reader),
+        address_(address),
+        deadline_(deadline),
+        read_role_(read_role) {}
 
   std::optional<AdmittedClient> run_exchange(bool is_excess) {
     bool has_requested_tls = false;
@@ -69,7 +77,7 @@ class StartupExchange {
         return std::nullopt;
       }
       if (code == kSslRequestCode && !std::exchange(has_requested_tls, true)) {
-        negotiate_encryption(server_.tls_context.get());
+        negotiate_encryption(server_.get_tls_context().get());
       } else if (code == kGssEncryptionRequestCode && !std::exchange(has_requested_gss, true)) {
         negotiate_encryption(nullptr);
       } else {
@@ -150,9 +158,18 @@ class StartupExchange {
     end_message(length_offset, output_);
   }
 
+  [[nodiscard]] Engine::Access wait_for_lease_renewal() const {
+    while (true) {
+      const Engine::Access access = server_.engine.get_access();
+      const TimePoint now = TimePoint::clock::now();
+      if (!access.expects_lease_renewal || server_.is_draining || now >= deadline_) return access;
+      Fiber::get_current().wait_for_wake(now + kLeasePollInterval);
+    }
+  }
+
   void check_admission(bool is_excess) {
+    const Engine::Access access = wait_for_lease_renewal();
     // 57P03 is the only error on which libpq tries the next host.
-    const Engine::Access access = server_.engine.get_access();
     if (server_.is_draining) sql::throw_error(sqlstate::kCannotConnectNow, "the instance is shutting down");
     if (access.mode == AccessMode::kUnavailable) {
       sql::throw_error(sqlstate::kCannotConnectNow, "the instance is starting, fenced or not yet up to date");
@@ -192,12 +209,13 @@ class StartupExchange {
     return std::move(*login);
   }
 
-  void authenticate_user() {
+  // Without `verifier`, the exchange looks the same and fails. Returns the server-final-message.
+  std::string verify_password(std::optional<ScramVerifier> verifier, bool is_known_user) {
     const std::string& user_name = client_.identity.user_name;
-    const std::optional<UserRegistry::Login> login = find_login();
+    const bool has_verifier = verifier.has_value();
     ScramExchange exchange(
-        login ? *ScramVerifier::parse_verifier(login->user.verifier)
-              : ScramVerifier::make_mock_verifier(user_name, server_.settings.mock_salt_secret),
+        has_verifier ? std::move(*verifier)
+                     : ScramVerifier::make_mock_verifier(user_name, server_.settings.mock_salt_secret),
         absl::Base64Escape(generate_random_bytes(18)));
     FieldReader fields(
         exchange_sasl_messages(AuthenticationStep::kSasl, Bytes(kScramMechanism).append(2, '\0')));
@@ -205,23 +223,56 @@ class StartupExchange {
       sql::throw_error(sqlstate::kProtocolViolation, "the only SASL mechanism is {}", kScramMechanism);
     }
     const std::string challenge = exchange.process_first_message(fields.read_bytes(fields.read_uint32()));
-    const std::optional<std::string> signature =
+    std::optional<std::string> signature =
         exchange.process_final_message(exchange_sasl_messages(AuthenticationStep::kSaslContinue, challenge));
-    if (!login || !signature) {
-      ++server_.authentication_failure_count;
-      // An unknown name may be a mistyped password.
-      write_session_log(spdlog::level::warn, fmt::format("password authentication failed: user={} host={}",
-                                                         login ? user_name : "(unknown)", address_.host));
-      sql::throw_error(sqlstate::kInvalidPassword, R"(password authentication failed for user "{}")",
-                       user_name);
-    }
-    client_.identity.is_read_only_user = login->user.role == UserRole::kReadOnly;
-    client_.identity.is_administrator = login->user.role == UserRole::kReadWrite;
-    client_.identity.is_revoked = [&registry = server_.user_registry, flag = login->is_revoked] {
+    if (has_verifier && signature) return std::move(*signature);
+    ++server_.authentication_failure_count;
+    // An unknown name may be a mistyped password.
+    write_session_log(spdlog::level::warn,
+                      fmt::format("password authentication failed: user={} host={}",
+                                  is_known_user ? user_name : "(unknown)", address_.host));
+    sql::throw_error(sqlstate::kInvalidPassword, R"(password authentication failed for user "{}")",
+                     user_name);
+  }
+
+  std::string authenticate_file_user(const UserRegistry::Login& login) {
+    std::string signature = verify_password(ScramVerifier::parse_verifier(login.user.verifier), true);
+    client_.identity.is_read_only_user = login.user.role == UserRole::kReadOnly;
+    client_.identity.is_administrator = login.user.role == UserRole::kReadWrite;
+    client_.identity.is_revoked = [&registry = server_.user_registry, flag = login.is_revoked] {
       registry.reload_if_due();
       return flag->load();
     };
-    append_authentication_step(AuthenticationStep::kSaslFinal, *signature);
+    return signature;
+  }
+
+  std::string authenticate_role() {
+    const bool is_valid_name = client_.identity.user_name.size() <= sql::kMaxNameSize;
+    std::optional<RoleLogin> login = is_valid_name ? read_role_(client_.identity) : std::nullopt;
+    const bool is_current =
+        login && login->role.valid_until.value_or(INT64_MAX) >= sql::convert_wall_time(get_wall_time());
+    std::string signature = verify_password(
+        is_current ? ScramVerifier::parse_verifier(login->role.verifier) : std::nullopt, login.has_value());
+    if (!login || !login->role.can_log_in) {
+      sql::throw_error(sqlstate::kInvalidAuthorization, R"(role "{}" is not permitted to log in)",
+                       client_.identity.user_name);
+    }
+    if (!login->can_connect) {
+      sql::throw_error(sqlstate::kInsufficientPrivilege, R"(permission denied for database "{}")",
+                       client_.identity.database_name);
+    }
+    client_.identity.is_read_only_user = false;
+    client_.identity.is_administrator = login->role.is_superuser;
+    client_.identity.role_id = login->role.id;
+    client_.role_settings = std::move(login->role.settings);
+    return signature;
+  }
+
+  // The users file has precedence, so that its users can log in whatever the database contains.
+  void authenticate_user() {
+    const std::optional<UserRegistry::Login> login = find_login();
+    const std::string signature = login ? authenticate_file_user(*login) : authenticate_role();
+    append_authentication_step(AuthenticationStep::kSaslFinal, signature);
     append_authentication_step(AuthenticationStep::kOk, {});
     send_output();
   }
@@ -231,6 +282,7 @@ class StartupExchange {
   MessageReader& reader_;
   const ClientAddress& address_;
   const TimePoint deadline_;
+  RoleLoginReader read_role_;
   AdmittedClient client_;
   Bytes output_;
 };
@@ -238,8 +290,9 @@ class StartupExchange {
 }  // namespace
 
 std::optional<AdmittedClient> admit_client(ServerState& server, ClientSocket& socket, MessageReader& reader,
-                                           const ClientAddress& address, TimePoint deadline, bool is_excess) {
-  return StartupExchange(server, socket, reader, address, deadline).run_exchange(is_excess);
+                                           const ClientAddress& address, TimePoint deadline, bool is_excess,
+                                           RoleLoginReader read_role) {
+  return StartupExchange(server, socket, reader, address, deadline, read_role).run_exchange(is_excess);
 }
 
 void throw_too_many_connections(const PgwireSettings& settings) {

@@ -252,6 +252,33 @@ TEST_F(TransactionTest, TransactionPastSizeLimitGives54000) {
   EXPECT_EQ(read_balances(), "D(100) D(100) D(100)");
 }
 
+// The value 1e999 takes about 500 bytes. Each message ends with an invalid value, which gives 22P02 if the
+// limit is checked only after the whole message.
+TEST_F(TransactionTest, LimitsApplyWithinOneMessage) {
+  std::string rows;
+  for (int index = 0; index < 50'000; ++index) rows += "1e999\n";
+  std::vector<std::string> parameters(5000, "1e999");
+  parameters.back() = "x";
+  std::string query = "SELECT 1 WHERE 0.5 IN ($1";
+  for (size_t number = 2; number <= parameters.size(); ++number) query += fmt::format(", ${}", number);
+  query += ")";
+  ASSERT_EQ(connect_client().run_query("CREATE TABLE amounts (amount numeric)"), "C(CREATE TABLE) Z(I)");
+  const auto expect_error = [&](std::string_view code) {
+    restart_server();
+    WireClient client = connect_client();
+    client.exchange_messages(make_query("COPY amounts FROM STDIN"), "G");
+    const std::string expected_responses = fmt::format("E({}) Z(I)", code);
+    EXPECT_EQ(client.exchange_messages(make_message('d', rows + "x\n") + make_message('c')),
+              expected_responses);
+    EXPECT_THAT(client.exchange_messages(make_statement(query, parameters) + make_sync()),
+                EndsWith(expected_responses));
+  };
+  settings_.large_transaction_memory_limit = kMebibyte;
+  expect_error("53200");
+  settings_.session.max_program_size = kMebibyte / 2;
+  expect_error("54000");
+}
+
 TEST_F(TransactionTest, LargeTransactionsShareOneMemoryLimit) {
   settings_.large_transaction_memory_limit = 300 * kKibibyte;
   restart_server();
@@ -334,6 +361,24 @@ TEST_F(TransactionTest, ExceededLimitAtCommitIsNoSerializationFailure) {
   EXPECT_EQ(client.run_query("DELETE FROM accounts; COMMIT"), "E(54000) Z(I)");
   EXPECT_EQ(server_->get_statistics().serialization_failure_count, 0);
   EXPECT_EQ(read_balances(), "D(100) D(100) D(2000000000)");
+}
+
+TEST_F(TransactionTest, ChangedResultTypeFailsTheBind) {
+  WireClient client = connect_client();
+  client.exchange_messages(make_parse("SELECT * FROM accounts", "read") +
+                           make_parse("UPDATE accounts SET balance = 0 RETURNING *", "write") + make_sync());
+  client.run_query("ALTER TABLE accounts ADD note text");
+  for (const char* name : {"read", "write"}) {
+    const Bytes bind = make_bind({}, name, "rows");
+    const Bytes execute = make_execute("rows") + make_sync();
+    EXPECT_EQ(client.exchange_messages(bind + execute), "E(0A000) Z(I)");
+    EXPECT_EQ(client.exchange_messages(
+                  make_statement("SELECT 1").append(bind).append(make_describe('P', "rows")).append(execute)),
+              "1 2 D(1) C(SELECT 1) E(0A000) Z(I)");
+    EXPECT_EQ(client.exchange_messages(bind + make_statement("SELECT 1").append(execute)),
+              "2 1 2 D(1) C(SELECT 1) E(0A000) Z(I)");
+  }
+  EXPECT_EQ(read_balances(), "D(100) D(100) D(100)");
 }
 
 }  // namespace

@@ -52,6 +52,16 @@ TEST_F(UserRegistryTest, NewPasswordAndPromotionKeepSessions) {
   EXPECT_THAT(client.run_query("SELECT 1"), EndsWith("C(SELECT 1) Z(I)"));
 }
 
+TEST_F(UserRegistryTest, NewPasswordWithoutARoleKeepsTheRole) {
+  ASSERT_TRUE(store_user(settings_.users_file, "clerk", std::nullopt, "secret"));
+  EXPECT_EQ(load_users(settings_.users_file).value().back().role, UserRole::kReadWrite);
+  for (const UserRole role : {UserRole::kReadOnly, UserRole::kRowsOnly, UserRole::kReadWrite}) {
+    ASSERT_TRUE(store_user(settings_.users_file, "clerk", role, "secret"));
+    ASSERT_TRUE(store_user(settings_.users_file, "clerk", std::nullopt, "changed"));
+    EXPECT_EQ(load_users(settings_.users_file).value().back().role, role);
+  }
+}
+
 // As on a machine that receives the file only after both commands.
 TEST_F(UserRegistryTest, RevokesLoginAlthoughItsRightsReturnBeforeTheNextReload) {
   UserRegistry registry(settings_.users_file);

@@ -3,17 +3,16 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
-#include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <fstream>
 #include <thread>
 
-#include "common/fiber/owned_descriptor.h"
-#include "query/pgwire/scram.h"
-#include "query/sql/text.h"
+#include "common/files/directory_lock.h"
+#include "common/files/private_files.h"
+#include "query/sql/access/scram.h"
+#include "query/sql/types/text.h"
 
 namespace redoguard {
 namespace {
@@ -22,25 +21,21 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxUserNameSize = 63;
 constexpr size_t kMaxPasswordSize = 1024;
-constexpr size_t kSaltSize = 16;
+constexpr size_t kPasswordSaltSize = 16;
+constexpr Duration kLockTimeout = 60s;
 
 // The first half of the salt, which only a removal or a demotion replaces. So a server detects those even if
 // it has never read that version of the file.
 Bytes get_grant_id(const User& user) {
-  return ScramVerifier::parse_verifier(user.verifier).value().salt.substr(0, kSaltSize / 2);
-}
-
-tl::unexpected<Error> make_file_error(const fs::path& users_file) {
-  return make_error(ErrorCode::kIoError, "cannot access users_file={}: {}", users_file.string(),
-                    std::generic_category().message(errno));
+  return ScramVerifier::parse_verifier(user.verifier).value().salt.substr(0, kPasswordSaltSize / 2);
 }
 
 // Applies `change` to the users. A lock on the directory keeps concurrent changes from losing each other.
 template <typename Change>
 Result<> change_users(const fs::path& users_file, Change change) {
-  const OwnedDescriptor directory(
-      open(fs::absolute(users_file).parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory.is_open() || flock(directory.get_number(), LOCK_EX) != 0) return make_file_error(users_file);
+  const Result<DirectoryLock> lock = DirectoryLock::acquire_lock(fs::absolute(users_file).parent_path(),
+                                                                 DirectoryLock::Mode::kWrite, kLockTimeout);
+  if (!lock) return tl::unexpected(lock.error());
   Result<std::vector<User>> users = load_users(users_file);
   if (!users && users.error().code != ErrorCode::kNotFound) return tl::unexpected(users.error());
   if (!users) users.emplace();
@@ -51,20 +46,7 @@ Result<> change_users(const fs::path& users_file, Change change) {
   for (const User& user : *users) {
     content += fmt::format("{} {} {}\n", user.name, format_user_role(user.role), user.verifier);
   }
-  std::string temporary_path = users_file.string() + ".XXXXXX";
-  const OwnedDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
-  if (!file.is_open()) return make_file_error(users_file);
-  // Keeping the owner lets root change a file that the server's account reads.
-  struct stat previous {};
-  if ((stat(users_file.c_str(), &previous) == 0 && previous.st_uid != geteuid() &&
-       fchown(file.get_number(), previous.st_uid, previous.st_gid) != 0) ||
-      write(file.get_number(), content.data(), content.size()) != std::ssize(content) ||
-      fsync(file.get_number()) != 0 || rename(temporary_path.c_str(), users_file.c_str()) != 0 ||
-      fsync(directory.get_number()) != 0) {
-    auto error = make_file_error(users_file);
-    unlink(temporary_path.c_str());
-    return error;
-  }
+  if (Result<> result = write_private_file(users_file, content); !result) return result;
   if (!std::ranges::all_of(previous_users, [&](const User& user) { return is_login_valid(*users, user); }))
     std::this_thread::sleep_for(kUsersReloadInterval + (users->empty() ? kEmptyUsersFileDelay : 0s));
   return {};
@@ -75,6 +57,15 @@ Result<> change_users(const fs::path& users_file, Change change) {
 std::string_view format_user_role(UserRole role) {
   if (role == UserRole::kRowsOnly) return "rows-only";
   return role == UserRole::kReadWrite ? "read-write" : "read-only";
+}
+
+std::string format_role_statement(const User& user) {
+  const std::string_view rights = user.role == UserRole::kReadWrite ? "SUPERUSER"
+                                  : user.role == UserRole::kRowsOnly
+                                      ? "IN ROLE pg_read_all_data, pg_write_all_data"
+                                      : "IN ROLE pg_read_all_data";
+  return fmt::format("CREATE ROLE {} LOGIN PASSWORD '{}' {};\n", sql::quote_identifier(user.name, true),
+                     user.verifier, rights);
 }
 
 Result<UserRole> parse_user_role(std::string_view text) {
@@ -98,7 +89,10 @@ Result<std::vector<User>> load_users(const fs::path& users_file) {
     return make_error(ErrorCode::kNotFound, "users_file={} does not exist", users_file.string());
   }
   std::ifstream file(users_file);
-  if (!file) return make_file_error(users_file);
+  if (!file) {
+    return make_error(ErrorCode::kIoError, "cannot access users_file={}: {}", users_file.string(),
+                      std::generic_category().message(errno));
+  }
   if (!S_ISREG(status.st_mode) || (status.st_mode & S_IRWXO) != 0) {
     return make_error(ErrorCode::kInvalidArgument,
                       "users_file={} must be a regular file that other accounts cannot access: mode={:o}",
@@ -121,7 +115,7 @@ Result<std::vector<User>> load_users(const fs::path& users_file) {
   return users;
 }
 
-Result<> store_user(const fs::path& users_file, const std::string& name, UserRole role,
+Result<> store_user(const fs::path& users_file, const std::string& name, std::optional<UserRole> role,
                     const std::string& password) {
   if (name.empty() || name.size() > kMaxUserNameSize || !std::ranges::all_of(name, absl::ascii_isgraph)) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -136,10 +130,11 @@ Result<> store_user(const fs::path& users_file, const std::string& name, UserRol
   }
   return change_users(users_file, [&](std::vector<User>& users) -> Result<> {
     const auto previous = std::ranges::find(users, name, &User::name);
-    Bytes salt = previous != users.end() && previous->role <= role ? get_grant_id(*previous) : Bytes();
-    salt += generate_random_bytes(kSaltSize - salt.size());
+    const UserRole new_role = role.value_or(previous != users.end() ? previous->role : UserRole::kReadWrite);
+    Bytes salt = previous != users.end() && previous->role <= new_role ? get_grant_id(*previous) : Bytes();
+    salt += generate_random_bytes(kPasswordSaltSize - salt.size());
     std::erase_if(users, [&](const User& user) { return user.name == name; });
-    users.push_back({name, role, ScramVerifier::derive_verifier(password, salt).format_verifier()});
+    users.push_back({name, new_role, ScramVerifier::derive_verifier(password, salt).format_verifier()});
     return {};
   });
 }

@@ -4,9 +4,10 @@
 
 #include <array>
 
-#include "query/sql/copy.h"
-#include "query/sql/value_codec.h"
-#include "query/sql/work_meter.h"
+#include "query/sql/executor/binary_copy.h"
+#include "query/sql/executor/copy.h"
+#include "query/sql/types/value_codec.h"
+#include "query/sql/types/work_meter.h"
 
 namespace redoguard {
 namespace {
@@ -118,26 +119,47 @@ void append_row_description(std::span<const sql::ResultColumn> columns, FormatCo
     // No table OID and column number: with them, drivers would query pg_catalog.
     append_int32(0, output);
     append_int16(0, output);
-    append_int32(sql::get_type_oid(column.type.id), output);
-    append_int16(sql::get_type_length(column.type.id), output);
-    append_int32(column.type.modifier, output);
+    append_int32(sql::get_described_type_oid(column.type), output);
+    const bool is_enum = sql::get_element_type(column.type.id) == sql::TypeId::kEnum;
+    append_int16(column.type.id == sql::TypeId::kEnum ? 4 : sql::get_type_length(column.type.id), output);
+    append_int32(is_enum ? -1 : column.type.modifier, output);
     append_int16(static_cast<uint16_t>(get_format(formats, index)), output);
   }
   end_message(length_offset, output);
 }
 
 void append_copy_out_start(const sql::Plan& plan, Bytes& output) {
-  append_copy_response(BackendMessage::kCopyOutResponse, plan.columns.size(), output);
+  append_copy_response(BackendMessage::kCopyOutResponse, plan, output);
   Bytes header;
   sql::append_copy_header(plan, header);
   if (!header.empty()) append_message(BackendMessage::kCopyData, header, output);
 }
 
-void append_copy_response(BackendMessage type, size_t column_count, Bytes& output) {
+void insert_binary_copy_header(const sql::Plan& plan, size_t offset, Bytes& output) {
+  if (!sql::is_binary_copy(plan)) return;
+  while (offset < output.size() && output[offset] != static_cast<char>(BackendMessage::kCopyData))
+    offset += get_message_size(ByteSpan(output).substr(offset));
+  if (offset == output.size()) return;
+  const size_t length = get_message_size(ByteSpan(output).substr(offset)) - 1 + sql::kBinaryCopyHeader.size();
+  store_unaligned(output.data() + offset + 1, htobe32(length));
+  output.insert(offset + 1 + sizeof(uint32_t), sql::kBinaryCopyHeader);
+}
+
+void append_copy_out_end(const sql::Plan& plan, uint64_t row_count, Bytes& output) {
+  if (sql::is_binary_copy(plan)) {
+    append_message(BackendMessage::kCopyData,
+                   Bytes(row_count == 0 ? sql::kBinaryCopyHeader : "").append(sql::kBinaryCopyTrailer),
+                   output);
+  }
+  append_message(BackendMessage::kCopyDone, {}, output);
+}
+
+void append_copy_response(BackendMessage type, const sql::Plan& plan, Bytes& output) {
   const size_t length_offset = begin_message(type, output);
-  output.push_back(static_cast<char>(sql::WireFormat::kText));
-  append_int16(column_count, output);
-  output.append(column_count * sizeof(uint16_t), '\0');
+  const size_t format = sql::is_binary_copy(plan) ? 1 : 0;
+  output.push_back(static_cast<char>(format));
+  append_int16(plan.columns.size(), output);
+  for (size_t index = 0; index < plan.columns.size(); ++index) append_int16(format, output);
   end_message(length_offset, output);
 }
 
@@ -162,6 +184,13 @@ void append_result_row(const sql::Plan& plan, FormatCodes formats, sql::TimeZone
     append_data_row(plan.columns, formats, time_zone, values, output, check_size);
     return;
   }
+  if (sql::is_binary_copy(plan)) {
+    // The row has the body of a DataRow.
+    const size_t offset = output.size();
+    append_data_row(plan.columns, "\1", time_zone, values, output, check_size);
+    output[offset] = static_cast<char>(BackendMessage::kCopyData);
+    return;
+  }
   const size_t length_offset = begin_message(BackendMessage::kCopyData, output);
   append_row_values(values, output, check_size, [&](size_t index) {
     sql::append_copy_field(plan, index, values[index], time_zone, output);
@@ -179,7 +208,8 @@ void append_command_complete(std::string_view tag, Bytes& output) {
 void append_command_complete(const sql::Statement& statement, uint64_t row_count, Bytes& output) {
   const size_t length_offset = begin_message(BackendMessage::kCommandComplete, output);
   output.append(statement.command_tag);
-  if (statement.kind <= sql::StatementKind::kCopyTo) {
+  if ((statement.kind <= sql::StatementKind::kCopyTo && !statement.is_explain) ||
+      statement.command_tag == "SELECT") {
     const fmt::format_int digits(row_count);
     output.push_back(' ');
     output.append(digits.data(), digits.size());

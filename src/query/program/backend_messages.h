@@ -4,9 +4,9 @@
 
 #include <span>
 
-#include "query/sql/plan.h"
-#include "query/sql/sql_error.h"
-#include "query/sql/value_codec.h"
+#include "query/sql/planner/plan.h"
+#include "query/sql/types/sql_error.h"
+#include "query/sql/types/value_codec.h"
 
 namespace redoguard {
 
@@ -60,9 +60,13 @@ void append_report(Severity severity, const sql::SqlError& error, Bytes& output)
 void append_parameter_status(std::string_view name, std::string_view value, Bytes& output);
 void append_parameter_description(std::span<const sql::TypeId> types, Bytes& output);
 void append_row_description(std::span<const sql::ResultColumn> columns, FormatCodes formats, Bytes& output);
-void append_copy_response(BackendMessage type, size_t column_count, Bytes& output);
+void append_copy_response(BackendMessage type, const sql::Plan& plan, Bytes& output);
 // The CopyOutResponse and the header line of COPY TO.
 void append_copy_out_start(const sql::Plan& plan, Bytes& output);
+// Clients expect the header of the binary format in the message of the first row, which is the first CopyData
+// from `offset` on. Has no effect for another format.
+void insert_binary_copy_header(const sql::Plan& plan, size_t offset, Bytes& output);
+void append_copy_out_end(const sql::Plan& plan, uint64_t row_count, Bytes& output);
 // Called before a row grows to `row_size` bytes, and again if it has grown further; throws to refuse that.
 // It is not called for rows of up to 1 MiB.
 using RowSizeCheck = absl::FunctionRef<void(size_t row_size)>;

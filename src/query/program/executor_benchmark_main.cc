@@ -12,8 +12,8 @@
 #include "common/redo/record.h"
 #include "query/program/program_executor.h"
 #include "query/program/program_submission.h"
-#include "query/sql/copy.h"
-#include "query/sql/value_codec.h"
+#include "query/sql/executor/copy.h"
+#include "query/sql/types/value_codec.h"
 
 namespace redoguard {
 namespace {

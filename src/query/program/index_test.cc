@@ -4,8 +4,9 @@
 
 #include "query/program/service_program.h"
 #include "query/program/test_client.h"
-#include "query/sql/index_comparison.h"
-#include "query/sql/row_decoder.h"
+#include "query/sql/catalog/index_build.h"
+#include "query/sql/table/index_comparison.h"
+#include "query/sql/table/row_decoder.h"
 #include "query/tree/page_allocator.h"
 #include "query/tree/snapshot_page_access.h"
 #include "query/tree/tree_cursor.h"
@@ -47,7 +48,7 @@ class IndexTest : public testing::Test {
   sql::Table load_table() {
     SnapshotPageAccess snapshot = open_snapshot();
     TreeStore store(snapshot.get_context());
-    return sql::load_table(store, "t");
+    return sql::build_table(sql::find_table_record(store, "t").value());
   }
 
   std::vector<std::string> list_mismatched_indexes() {
@@ -86,6 +87,34 @@ class IndexTest : public testing::Test {
     std::string state = run_step();
     while (state == "pending") state = run_step();
     return state;
+  }
+
+  // The entries of the only pending index, in sorted batches.
+  std::vector<Bytes> scan_entry_batches() {
+    SnapshotPageAccess snapshot = open_snapshot();
+    TreeStore store(snapshot.get_context());
+    sql::ChangeProgress progress = sql::find_change_progress(store, change_id).value();
+    const sql::Table table = sql::build_pending_table(store, change_id, progress);
+    std::multimap<Bytes, Bytes> entries;
+    while (sql::has_remaining_rows(progress)) {
+      sql::scan_pending_entries(store, table, progress, 700,
+                                [&](uint8_t, ByteSpan key, ByteSpan value) { entries.emplace(key, value); });
+    }
+    std::vector<Bytes> batches;
+    for (size_t count = 0; const auto& [key, value] : entries) {
+      if (count++ % 100 == 0) batches.emplace_back();
+      sql::append_byte_string(key, batches.back());
+      sql::append_byte_string(value, batches.back());
+    }
+    return batches;
+  }
+
+  // The SQLSTATE, or an empty string on success.
+  std::string load_entries(ByteSpan entries) {
+    const CommitResult result = client.run_request(build_change_step_request(
+        {.change_id = change_id, .action = ChangeAction::kLoad, .entries = entries}));
+    if (has_status(result, ProgramStatus::kCompleted)) return "";
+    return decode_service_output<StatementFailure>(result.output).code;
   }
 
   TestClient client;
@@ -147,6 +176,74 @@ TEST_F(IndexTest, BuildUnderRandomWritesAndMissingPagesMatchesTheTable) {
     EXPECT_EQ(load_table().columns.size(), 5);
     EXPECT_THAT(list_mismatched_indexes(), IsEmpty());
     EXPECT_THAT(list_pending_change_ids(), IsEmpty());
+    database.run_query("DROP TABLE t");
+  }
+}
+
+TEST_F(IndexTest, LoadSkipsEntriesThatWritesHaveErasedSinceTheScan) {
+  for (const char* statement :
+       {"CREATE UNIQUE INDEX ON t (u)", "CREATE INDEX ON t (v DESC, length(filler))"}) {
+    create_table(3000);
+    database.run_query("UPDATE t SET filler = repeat(id::text, 500) WHERE id % 50 = 0");
+    start_change(statement);
+    const std::vector<Bytes> batches = scan_entry_batches();
+    database.pages.get_settings().has_outdated_hints = true;
+    database.pages.get_settings().missing_probability = 0.1;
+    std::mt19937 random(5);
+    for (size_t index = 0; index < batches.size(); ++index) {
+      const size_t id = random() % 2999;
+      for (const std::string& query : {
+               fmt::format("DELETE FROM t WHERE id = {}", random() % 3000),
+               // Another row takes the key, and a row returns to its key.
+               fmt::format("UPDATE t SET u = NULL, v = -1 WHERE id = {0} OR u = {0}; UPDATE t SET u = {0} "
+                           "WHERE id = {1}",
+                           id, id + 1),
+               fmt::format("UPDATE t SET u = -1 - u WHERE id = {0}; UPDATE t SET u = -1 - u WHERE id = {0}",
+                           random() % 3000),
+           }) {
+        ASSERT_EQ(client.commit_query(query), "") << query;
+      }
+      ASSERT_EQ(load_entries(batches[index]), "");
+      ASSERT_EQ(load_entries(batches[random() % (index + 1)]), "");
+    }
+    EXPECT_EQ(run_step(ChangeAction::kComplete), "completed");
+    EXPECT_THAT(list_mismatched_indexes(), IsEmpty());
+    database.run_query("DROP TABLE t");
+  }
+}
+
+TEST_F(IndexTest, LoadThatArrivesAfterTheMarkersAreErasedIsIgnored) {
+  create_table(6000);
+  start_change("CREATE INDEX ON t (u)");
+  const std::vector<Bytes> batches = scan_entry_batches();
+  for (const Bytes& batch : batches) ASSERT_EQ(load_entries(batch), "");
+  ASSERT_EQ(client.commit_query("DELETE FROM t WHERE id > 9"), "");
+  ASSERT_EQ(run_step(ChangeAction::kComplete), "pending");
+  EXPECT_EQ(load_entries(batches[0]), "");
+  EXPECT_EQ(run_step(ChangeAction::kComplete), "completed");
+  EXPECT_THAT(list_mismatched_indexes(), IsEmpty());
+}
+
+TEST_F(IndexTest, LoadFindsADuplicateThatArrivedAfterTheScan) {
+  create_table(3000);
+  start_change("CREATE UNIQUE INDEX ON t (u)");
+  const std::vector<Bytes> batches = scan_entry_batches();
+  EXPECT_EQ(client.commit_query("INSERT INTO t VALUES (5000, 2999)"), "");
+  EXPECT_EQ(load_entries(batches.back()), "23505");
+}
+
+TEST_F(IndexTest, EqualStatementResumesAMarkedBuild) {
+  for (const char* statement : {"CREATE INDEX ON t (u)", "CREATE UNIQUE INDEX IF NOT EXISTS by_u ON t (u)"}) {
+    create_table(3000);
+    start_change(statement);
+    const uint64_t first_change_id = change_id;
+    ASSERT_EQ(run_step(ChangeAction::kMark), "pending");
+    start_change(statement);
+    EXPECT_EQ(change_id, first_change_id);
+    EXPECT_EQ(run_step(ChangeAction::kAbortIfMarked), "pending");
+    EXPECT_EQ(run_remaining_steps(), "completed");
+    EXPECT_THAT(list_mismatched_indexes(), IsEmpty());
+    EXPECT_EQ(client.commit_query("DROP INDEX " + load_table().indexes.at(0).name), "");
     database.run_query("DROP TABLE t");
   }
 }

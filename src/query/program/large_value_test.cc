@@ -2,10 +2,10 @@
 
 #include "query/program/relocation_program.h"
 #include "query/program/test_client.h"
-#include "query/sql/catalog.h"
-#include "query/sql/compression.h"
-#include "query/sql/row_codec.h"
-#include "query/sql/row_decoder.h"
+#include "query/sql/catalog/catalog.h"
+#include "query/sql/table/row_codec.h"
+#include "query/sql/table/row_decoder.h"
+#include "query/sql/types/compression.h"
 #include "query/tree/snapshot_page_access.h"
 #include "query/tree/tree_cursor.h"
 #include "query/tree/value_usage.h"
@@ -66,7 +66,7 @@ class LargeValueTest : public testing::Test, public TestClient {
 
   sql::Table load_table(std::string_view name = "t") const {
     TreeStore store(get_run());
-    return sql::load_table(store, name);
+    return sql::build_table(sql::find_table_record(store, name).value());
   }
 
   std::vector<ValueRelocation> list_references(const sql::Table& table) const {
@@ -217,7 +217,12 @@ TEST_F(LargeValueTest, RelocationChangesOnlyRowsThatStillHoldTheReference) {
   EXPECT_TRUE(request.placement.is_background);
   commit_query(fmt::format("UPDATE t SET a = '{}' WHERE id = 1; DELETE FROM t WHERE id = 2", make_text(999)));
   EXPECT_EQ(get_relocated_row_count(run_request(request).output), 2);
-  EXPECT_EQ(load_unaligned<RecordHeader>(database.last_record.data()).annotation_size, 0);
+  ByteSpan bytes = database.last_record;
+  const Record record = take_record(bytes);
+  EXPECT_TRUE(decode_row_changes(record).value().empty());
+  const auto is_expected_entry =
+      testing::FieldsAre(relocations[0].reference.position, list_references(table).back().reference.position);
+  EXPECT_THAT(list_value_relocations(record), ElementsAre(is_expected_entry, is_expected_entry));
   EXPECT_THAT(database.run_query("SELECT a FROM t"),
               ElementsAre(make_text(999), make_text(1000), make_text(1000)));
   EXPECT_EQ(std::ranges::count(list_references(table), relocations[0].reference, &ValueRelocation::reference),
@@ -238,6 +243,36 @@ TEST_F(LargeValueTest, DecoderShowsTheWholeRowOrNamesTheOmittedColumn) {
   commit_query("UPDATE t SET status = a || 'y'");
   EXPECT_EQ(decode_last_change().values.at(2).text, text + "y");
   EXPECT_THAT(decode_last_change().omitted_columns, ElementsAre("b"));
+}
+
+TEST_F(LargeValueTest, DecoderShowsAnOverflowValueThatMovedToAnotherColumn) {
+  for (const size_t size : {400, 5000, 60'000}) {
+    const std::string text = make_text(size);
+    commit_query(fmt::format("INSERT INTO t (id, a) VALUES (1, '{}')", text));
+    commit_query("UPDATE t SET a = a || '0', b = a || '1'");
+    for (int swap_count = 1; swap_count <= 4; ++swap_count) {
+      commit_query("UPDATE t SET a = b, b = a");
+      ASSERT_THAT(decode_last_change().omitted_columns, IsEmpty()) << "size=" << size;
+      EXPECT_EQ(decode_last_change().values.at(3).text, text + std::to_string(swap_count % 2));
+    }
+    commit_query("UPDATE t SET b = a, a = 'x'");
+    ASSERT_THAT(decode_last_change().omitted_columns, IsEmpty()) << "size=" << size;
+    EXPECT_EQ(decode_last_change().values.at(4).text, text + "0");
+    EXPECT_THAT(database.run_query("SELECT a, b FROM t"), ElementsAre("x|" + text + "0"));
+    commit_query("DELETE FROM t");
+  }
+}
+
+TEST_F(LargeValueTest, DecoderShowsTheOverflowValuesOfARowWithANewKey) {
+  const std::string text = make_text(5000);
+  commit_query(fmt::format("INSERT INTO t (id, a) VALUES (1, '{}')", text));
+  commit_query("UPDATE t SET a = a || 'x'");
+  commit_query("UPDATE t SET id = 1, n = 1");
+  EXPECT_THAT(decode_last_change().omitted_columns, ElementsAre("a"));
+  commit_query("UPDATE t SET id = 2");
+  ASSERT_THAT(decode_last_change().omitted_columns, IsEmpty());
+  EXPECT_EQ(decode_last_change().values.at(3).text, text + "x");
+  EXPECT_THAT(database.run_query("SELECT id, a FROM t"), ElementsAre("2|" + text + "x"));
 }
 
 TEST_F(LargeValueTest, ReadsAndUpdatesARowOfFormat1) {

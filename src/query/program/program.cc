@@ -1,7 +1,7 @@
 #include "query/program/program.h"
 
 #include "query/program/result_digest.h"
-#include "query/sql/time_zone.h"
+#include "query/sql/types/time_zone.h"
 
 namespace redoguard {
 namespace {
@@ -24,7 +24,8 @@ enum StatementFlag : uint8_t {
   kNeedsDescription = 2,
   kHasDefinition = 4,
   kHasOptions = 8,
-  kHasDefinitionStamp = 16
+  kHasDefinitionStamp = 16,
+  kLocksRows = 32
 };
 constexpr uint8_t kOptionalFieldFlags = kHasDefinition | kHasOptions | kHasDefinitionStamp;
 
@@ -51,7 +52,7 @@ constexpr StatementOptions kDefaultOptions;
 
 }  // namespace
 
-std::optional<sql::TimeZone> SessionAnswers::add_time_zone(std::string_view name) {
+std::optional<sql::TimeZone> StatementInputs::add_time_zone(std::string_view name) {
   const std::optional<sql::NamedTimeZone> current = sql::find_time_zone(name);
   if (!current) {
     time_zones.push_back({std::string(name)});
@@ -64,6 +65,7 @@ std::optional<sql::TimeZone> SessionAnswers::add_time_zone(std::string_view name
 void append_statement(const ProgramStatement& statement, Bytes& statements) {
   uint8_t flags = 0;
   if (statement.reserves_rows) flags |= kReservesRows;
+  if (statement.locks_rows) flags |= kLocksRows;
   if (statement.needs_description) flags |= kNeedsDescription;
   if (!statement.definition.empty()) flags |= kHasDefinition;
   if (statement.options != kDefaultOptions) flags |= kHasOptions;
@@ -101,6 +103,7 @@ bool take_statement(const DecodedProgram& program, ByteSpan& statements, Program
   statement.id = header.id;
   statement.action = header.action;
   statement.reserves_rows = (header.flags & kReservesRows) != 0;
+  statement.locks_rows = (header.flags & kLocksRows) != 0;
   statement.needs_description = (header.flags & kNeedsDescription) != 0;
   statement.block_kind = header.block_kind;
   statement.block = {header.block_offset, header.block_size};

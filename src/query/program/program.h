@@ -4,8 +4,9 @@
 //
 // Program: the statements' blocks, a ProgramHeader, its ProgramStatements, and the header's 32-bit offset.
 // Output:  an OutputHeader, its StatementResults, and a StatementFailure or a StatementConflict as the status
-//          requires. A completed preview ends with its PreviewedRows, and kNeedsValues with a LookupRow.
-//          With ResultMode::kDigests, the read SCN follows the OutputHeader.
+//          requires. A completed locking read ends with its AccessedRows and the SavepointRange of
+//          its locks, and kNeedsValues with a LookupRow. With ResultMode::kDigests, the read SCN follows the
+//          OutputHeader. A CallReport may end the output.
 
 #include <optional>
 #include <span>
@@ -14,23 +15,32 @@
 
 #include "common/base/serialization.h"
 #include "common/protocol/commit.h"
-#include "query/sql/executor.h"
-#include "query/sql/sql_error.h"
+#include "query/sql/executor/executor.h"
+#include "query/sql/types/sql_error.h"
 
 namespace redoguard {
 
 // A program whose results exceed this ends with kOutputTooLarge, and the session streams them instead.
 inline constexpr size_t kMaxProgramOutputSize = 64 * kMebibyte;
 
+// A session repeats a waiting program this often. The executor forgets any other, whose session may have
+// failed.
+inline constexpr Duration kMaxLockWait = 1s;
+
 enum class ProgramKind : uint8_t {
-  kCommit,   // Also releases the transaction's reservations.
-  kLookup,   // Reads one row by its key, and leaves large values to the session.
-  kPreview,  // Reserves rows, reports results from the current pages, and rolls back.
+  kCommit,         // If it completes, it releases the transaction's locks.
+  kLookup,         // Reads one row by its key, and leaves large values to the session.
+  kLockingRead,    // Locks rows, reports results from the current pages, and rolls back.
+  kLockRows,       // From LockRowsArguments to their digest_rows.
+  kRenewLocks,     // See RowLockTable::renew_locks.
+  kReleaseLocks,   // Its argument is the `min_savepoint_number` of RowLockTable::release_locks.
+  kListLockWaits,  // From nothing to RowLockTable::list_waits.
   // See service_program.h for the other kinds.
   kReadCatalog,       // From a list of table names to the catalog rows of those that exist.
   kRelocateValues,    // From RelocationArguments to the number of changed rows.
   kEraseCounters,     // From a list of UsageKey to nothing.
   kChangeStep,        // From ChangeStepArguments to sql::ChangeStatus.
+  kReserveSequence,   // From SequenceArguments to sql::SequenceRange.
   kFreeSpareExtents,  // From a StreamIndex to nothing.
 };
 
@@ -42,24 +52,35 @@ enum class ResultMode : uint8_t {
   kDigests,            // StatementResult::messages is replaced by the digest that kVerify compares.
 };
 
-// See ReservationTable. The fields after `result_mode` only decide who waits; no result depends on them.
-struct ReservationRequest {
+// See RowLockTable. No result of a statement depends on the fields after `result_mode`.
+struct LockRequest {
   ProgramKind kind = ProgramKind::kCommit;
   ResultMode result_mode = ResultMode::kMessages;
-  bool has_reservations = false;  // The program must run on the instance that keeps them.
-  bool is_retry = false;
+  bool needs_coordinator = false;  // The transaction may have locks, reservations or a queued request.
+  bool has_locks = false;          // The program ends with kLockLost unless the transaction still has them.
   bool ignores_reservations = false;
   uint64_t owner_id = 0;  // Identifies one attempt of a transaction.
   WallTime priority{};    // The start of its first attempt.
-  Duration duration{};
-  std::vector<PageId> leaves;  // A preview reserves these too.
+  Duration reservation_duration{};
+  Duration idle_timeout{};
+  Duration wait_timeout = kMaxLockWait;  // After it, a waiting program ends with kQueued.
+  std::vector<PageId> leaves;            // A locking read reserves these too.
+};
+
+// Who has logged in.
+struct ProgramUser {
+  ByteSpan name;  // Each commit records it.
+  sql::RoleId role_id = sql::kAdministratorRoleId;
 };
 
 struct ProgramHeader {
   WallTime transaction_time{};
   uint8_t origin = 0;
   uint32_t statement_count = 0;
-  ReservationRequest reservation;
+  LockRequest lock_request;
+  HistoryBranch branch;
+  ProgramUser user;
+  ByteSpan call_request;  // An encoded CallRequest, or empty.
 };
 
 enum class StatementAction : uint8_t {
@@ -103,20 +124,35 @@ struct StatementOptions {
   WallTime::duration
       time_offset{};  // From ProgramHeader::transaction_time to now(), in a group of transactions.
   ByteSpan digest;
-  ByteSpan session_answers;  // An encoded SessionAnswers, or empty.
+  ByteSpan statement_inputs;  // An encoded StatementInputs, or empty.
   RollbackMarks rollbacks;
   sql::RandomBlock random_seed{};      // All zero if the statement needs none.
-  bool allows_pending_change = false;  // See sql::ExecutionContext.
+  bool allows_pending_change = false;  // See derive_change_id.
   ByteSpan literal_time_zone;          // Likewise. Empty if it is `time_zone`.
   uint32_t literal_time_zone_checksum = 0;
+  uint64_t savepoint_number = 0;  // See Lock.
+  ByteSpan sequence_values;  // The bytes of its SequenceValues, unless they are in its precomputed block.
+  std::optional<sql::RoleId> assumed_role_id;  // From SET ROLE.
 
   friend bool operator==(const StatementOptions&, const StatementOptions&) = default;
 };
 
+// The `step_time` of sql::verify_next_rows. A time from the session would precede the writes that commit
+// while the step is queued.
+[[nodiscard]] inline WallTime read_step_time() {
+  return std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
+}
+
+// The sql::ExecutionContext::pending_change_id of a statement. Its session thus knows it without a reply.
+[[nodiscard]] inline uint64_t derive_change_id(const sql::RandomBlock& random_seed) {
+  return sql::RandomSource(random_seed).generate_block()[0] | 1;
+}
+
 struct ProgramStatement {
   StatementId id{};
   StatementAction action = StatementAction::kReport;
-  bool reserves_rows = false;      // In a preview.
+  bool reserves_rows = false;      // In the locking read of a retry.
+  bool locks_rows = false;         // It has sql::Statement::locks_rows, and has not taken its locks yet.
   bool needs_description = false;  // The result includes the RowDescription.
   sql::BlockKind block_kind = sql::BlockKind::kParameters;
   bool has_optional_fields =
@@ -143,7 +179,7 @@ template <typename... Arguments>
 }
 
 // What sql::SessionFunctions returned when the statement ran on the snapshot.
-struct SessionAnswers {
+struct StatementInputs {
   struct Setting {
     std::string name;
     std::string value;
@@ -177,13 +213,14 @@ enum class ProgramStatus : uint8_t {
   kStatementFailed,  // A kReport statement raised an error.
   kConflict,         // A kVerify statement gave another result.
   kNeedsSession,     // A signature is outdated, or a kReport statement can run only in a session.
-  kQueued,           // The program must wait for a reservation; submit it again.
+  kQueued,           // The program must wait for a lock; submit it again.
   kMalformed,
   kAborted,           // A statement could not be verified, because of an error that is no conflict.
   kUnknownStatement,  // The executor lacks the definition of an identifier.
   kOutdatedPlan,      // The table of a statement has another tree or definition than the session assumes.
   kNeedsValues,       // A kLookup needs large values. The session runs it on the returned row.
   kOutputTooLarge,
+  kLockLost,  // See LockRequest::has_locks.
 };
 
 // Thrown to stop a statement whose remaining rows are not needed. `status` is kCompleted at the row limit.
@@ -205,10 +242,18 @@ struct StatementFailure {
   sql::ErrorSource source;
 };
 
+// A sequence of which a statement needs more values than its program has.
+struct MissingSequence {
+  uint64_t id = 0;
+  Bytes definition;  // An encoded sql::SequenceDefinition.
+  bool is_long_run = false;
+};
+
 struct StatementConflict {
   uint32_t statement_index = 0;
   std::vector<PageId> leaves;                    // Those that the statement read.
-  std::optional<std::string> missing_time_zone;  // It stopped because SessionAnswers lacks this name.
+  std::optional<std::string> missing_time_zone;  // It stopped because StatementInputs lacks this name.
+  std::optional<MissingSequence> missing_sequence;
 };
 
 struct OutputHeader {

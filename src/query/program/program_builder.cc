@@ -1,7 +1,7 @@
 #include "query/program/program_builder.h"
 
 #include "common/base/reused_buffer.h"
-#include "query/sql/sql_error.h"
+#include "query/sql/types/sql_error.h"
 
 namespace redoguard {
 namespace {
@@ -26,16 +26,20 @@ Bytes encode_definition(const LoggedStatement& logged) {
 
 ProgramStatement make_program_statement(const LoggedStatement& logged) {
   const bool may_return_rows = logged.plan == nullptr || logged.plan->returns_rows;
+  const bool locks_rows = logged.statement->locks_rows && logged.action == StatementAction::kReport;
   return {
       .action = logged.action,
       .reserves_rows = logged.reserves_rows,
+      .locks_rows = locks_rows,
       .needs_description = logged.plan == nullptr,
       .block = logged.parameters,
       .options = {may_return_rows ? ByteSpan(logged.result_formats) : ByteSpan(), logged.time_zone.name,
                   logged.time_zone.checksum, logged.row_limit, logged.time_offset, logged.digest,
-                  logged.session_answers, logged.rollbacks, logged.random_seed, logged.allows_pending_change,
+                  logged.statement_inputs, logged.rollbacks, logged.random_seed, logged.allows_pending_change,
                   logged.literal_time_zone ? ByteSpan(logged.literal_time_zone->name) : ByteSpan(),
-                  logged.literal_time_zone ? logged.literal_time_zone->checksum : 0}};
+                  logged.literal_time_zone ? logged.literal_time_zone->checksum : 0,
+                  locks_rows ? logged.savepoint_number : 0, get_sequence_bytes(logged.sequence_values),
+                  logged.assumed_role_id}};
 }
 
 void ProgramBuilder::reserve_parameters(absl::FunctionRef<void()> yield) {
@@ -77,9 +81,15 @@ void ProgramBuilder::mark_rolled_back(size_t first_index) {
   savepoint_index_ = statements_.size();
 }
 
-void ProgramBuilder::set_session_answers(LoggedStatement& statement, Bytes answers) {
-  statement_size_ += answers.size() - std::min(answers.size(), statement.session_answers.size());
-  statement.session_answers = std::move(answers);
+void ProgramBuilder::set_statement_inputs(LoggedStatement& statement, Bytes answers) {
+  statement_size_ += answers.size() - std::min(answers.size(), statement.statement_inputs.size());
+  statement.statement_inputs = std::move(answers);
+}
+
+void ProgramBuilder::set_sequence_values(LoggedStatement& statement, const SequenceValues& values) {
+  statement_size_ += (values.size() - std::min(values.size(), statement.sequence_values.size())) *
+                     sizeof(sql::SequenceRange);
+  statement.sequence_values = values;
 }
 
 void ProgramBuilder::assign_random_seed(LoggedStatement& statement) {
@@ -87,13 +97,14 @@ void ProgramBuilder::assign_random_seed(LoggedStatement& statement) {
 }
 
 bool ProgramBuilder::add_time_zone(std::string_view name) {
-  SessionAnswers resolved;
+  StatementInputs resolved;
   if (!resolved.add_time_zone(name)) return false;
   for (LoggedStatement& logged : statements_) {
     if (logged.action < StatementAction::kVerify) continue;
-    SessionAnswers answers = decode_value<SessionAnswers>(logged.session_answers).value_or(SessionAnswers());
+    StatementInputs answers =
+        decode_value<StatementInputs>(logged.statement_inputs).value_or(StatementInputs());
     answers.time_zones.push_back(resolved.time_zones.front());
-    logged.session_answers = encode_value(answers);
+    logged.statement_inputs = encode_value(answers);
   }
   return true;
 }
@@ -118,10 +129,12 @@ void ProgramBuilder::clear_program() {
   savepoint_index_ = 0;
 }
 
-SharedBytes ProgramBuilder::build_program(WallTime transaction_time, uint8_t origin,
-                                          ReservationRequest reservation) {
+SharedBytes ProgramBuilder::build_program(WallTime transaction_time, uint8_t origin, LockRequest lock_request,
+                                          absl::FunctionRef<void()> check_for_interrupt) {
   Bytes statements;
+  size_t statement_count = 0;
   for (LoggedStatement& logged : statements_) {
+    if (++statement_count % kInterruptCheckInterval == 0) check_for_interrupt();
     if (logged.action != StatementAction::kDescribe) assign_random_seed(logged);
     const Bytes definition = encode_definition(logged);
     ProgramStatement statement = make_program_statement(logged);
@@ -129,9 +142,9 @@ SharedBytes ProgramBuilder::build_program(WallTime transaction_time, uint8_t ori
     append_statement(statement, statements);
   }
   const size_t parameter_size = buffer_.size();
-  finish_program(
-      {transaction_time, origin, static_cast<uint32_t>(statements_.size()), std::move(reservation)},
-      statements, buffer_);
+  finish_program({transaction_time, origin, static_cast<uint32_t>(statements_.size()),
+                  std::move(lock_request), branch_, user_},
+                 statements, buffer_);
   SharedBytes program(std::exchange(buffer_, {}));
   moved_parameters_ = program.get_slice(0, parameter_size);
   return program;

@@ -3,7 +3,8 @@
 #include <absl/functional/function_ref.h>
 
 #include "query/program/program.h"
-#include "query/sql/time_zone.h"
+#include "query/program/statement_sequences.h"
+#include "query/sql/types/time_zone.h"
 
 namespace redoguard {
 
@@ -24,13 +25,20 @@ struct LoggedStatement {
   uint64_t row_limit = 0;
   WallTime::duration time_offset{};
   Bytes digest;
-  Bytes session_answers;
+  Bytes statement_inputs;
   RollbackMarks rollbacks;
   sql::RandomBlock random_seed{};
   bool allows_pending_change = false;
   std::shared_ptr<const sql::NamedTimeZone> literal_time_zone;
   bool awaits_fetch = false;  // Logged as kDescribe, and keeps the index for its result.
+  uint64_t savepoint_number = 0;
+  SequenceValues sequence_values;
+  std::optional<sql::RoleId> assumed_role_id;
+  sql::PlanPointer call_plan;  // Without `plan`, a recent one with has_call_arguments to precompute with.
 };
+
+// A loop over the statements of a transaction checks for an interrupt after this many.
+inline constexpr size_t kInterruptCheckInterval = 64;
 
 // An encoded StatementDefinition.
 [[nodiscard]] Bytes encode_definition(const LoggedStatement& logged);
@@ -47,8 +55,13 @@ class ProgramBuilder {
   };
 
   // `random_seed` determines those of all statements.
-  explicit ProgramBuilder(uint64_t max_program_size, sql::RandomBlock random_seed = {})
-      : max_program_size_(max_program_size), seed_source_(random_seed) {}
+  explicit ProgramBuilder(uint64_t max_program_size, sql::RandomBlock random_seed = {}, ProgramUser user = {})
+      : max_program_size_(max_program_size), seed_source_(random_seed), user_(user) {}
+
+  [[nodiscard]] const ProgramUser& get_user() const { return user_; }
+  [[nodiscard]] sql::RoleId get_role_id(const LoggedStatement& logged) const {
+    return logged.assumed_role_id.value_or(user_.role_id);
+  }
 
   // Calls `append_block(buffer)` and returns the range that it appended.
   template <typename AppendBlock>
@@ -76,8 +89,9 @@ class ProgramBuilder {
   void mark_rolled_back(size_t first_index);
   // Keeps a seed that `statement` already has, so that all its executions get the same random values.
   void assign_random_seed(LoggedStatement& statement);
-  void set_session_answers(LoggedStatement& statement, Bytes answers);
-  // Adds the zone `name` to the SessionAnswers of all verified statements. Returns false if it is unknown.
+  void set_statement_inputs(LoggedStatement& statement, Bytes answers);
+  void set_sequence_values(LoggedStatement& statement, const SequenceValues& values);
+  // Adds the zone `name` to the StatementInputs of all verified statements. Returns false if it is unknown.
   [[nodiscard]] bool add_time_zone(std::string_view name);
   [[nodiscard]] LoggedStatement& get_statement(size_t index) { return statements_[index]; }
   [[nodiscard]] std::span<const LoggedStatement> get_statements() const { return statements_; }
@@ -90,11 +104,14 @@ class ProgramBuilder {
   }
   void truncate_to(const Position& position);
   void clear_program();
+  void set_branch(const HistoryBranch& branch) { branch_ = branch; }
+  [[nodiscard]] const HistoryBranch& get_branch() const { return branch_; }
 
   // Builds a program without identifiers or precomputed blocks; see ProgramSubmission for those. It moves the
   // parameters into the result, and the statements stay.
-  [[nodiscard]] SharedBytes build_program(WallTime transaction_time, uint8_t origin,
-                                          ReservationRequest reservation);
+  [[nodiscard]] SharedBytes build_program(
+      WallTime transaction_time, uint8_t origin, LockRequest lock_request,
+      absl::FunctionRef<void()> check_for_interrupt = [] {});
   // Takes the parameters back if build_program has moved them.
   void restore_parameters();
 
@@ -108,6 +125,8 @@ class ProgramBuilder {
   SharedBytes moved_parameters_;
   size_t savepoint_index_ = 0;
   sql::RandomSource seed_source_;
+  HistoryBranch branch_;
+  ProgramUser user_;
 };
 
 }  // namespace redoguard

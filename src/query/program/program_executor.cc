@@ -1,12 +1,14 @@
 #include "query/program/program_executor.h"
 
 #include "common/base/prefetch.h"
-#include "query/program/previewed_rows.h"
+#include "query/program/accessed_rows.h"
+#include "query/program/lock_execution.h"
 #include "query/program/program_runner.h"
 #include "query/program/read_scn_tracker.h"
-#include "query/program/savepoint_pages.h"
 #include "query/program/service_program.h"
+#include "query/tree/annotation.h"
 #include "query/tree/node.h"
+#include "query/tree/savepoint_pages.h"
 
 namespace redoguard {
 namespace {
@@ -31,7 +33,7 @@ class LookupValues final : public ValueAccess {
 
  private:
   bool defer_value(const ValueReference& reference) {
-    if (!row_) row_ = {read_previewed_rows(program_, run_)};
+    if (!row_) row_ = {read_accessed_rows(program_, run_)};
     if (std::ranges::count(row_->references, reference) == 0) row_->references.push_back(reference);
     return !row_->rows.empty();
   }
@@ -62,9 +64,13 @@ class SqlProgramExecutor final : public ProgramExecutor {
       return {};
     }
     RunMeter meter(run.control);
-    const ProgramKind kind = program->header.reservation.kind;
-    if (kind > ProgramKind::kPreview) return {execute_service_program(*program, run, output)};
-    if (program->header.reservation.result_mode != ResultMode::kMessages) {
+    const ProgramKind kind = program->header.lock_request.kind;
+    if (kind > ProgramKind::kListLockWaits) return {execute_service_program(*program, run, output)};
+    if (program->header.lock_request.needs_coordinator)
+      lock_table_.renew_locks(program->header.lock_request.owner_id);
+    if (kind == ProgramKind::kLockRows) return execute_lock_rows(lock_table_, *program, run, output);
+    if (kind > ProgramKind::kLockRows) return maintain_locks(lock_table_, *program, output);
+    if (program->header.lock_request.result_mode != ResultMode::kMessages) {
       ReadScnTracker tracker(run);
       return execute_statements(*program, batch_index, tracker.get_context(), output, &tracker);
     }
@@ -98,15 +104,20 @@ class SqlProgramExecutor final : public ProgramExecutor {
     const auto header = load_field<NodeHeader>(page, 0);
     if (header.type != PageType::kNode || header.level != 0 || header.tree_stamp == kCatalogTree.stamp)
       return {};
-    return KeyPosition::from_key(header.tree_stamp, Node(page).get_lower_fence());
+    return KeyPosition::from_key(registry_.placement_stamps.get_stamp(header.tree_stamp),
+                                 Node(page).get_lower_fence());
   }
 
-  void cancel_wait(uint64_t wait_id) override { reservations_.withdraw_request(wait_id); }
+  void cancel_wait(uint64_t wait_id) override { lock_table_.withdraw_request(wait_id); }
 
   [[nodiscard]] std::vector<uint64_t> take_resumed_wait_ids(TimePoint now) override {
-    reservations_.advance_time(now);
-    return reservations_.take_granted_owners();
+    lock_table_.advance_time(now);
+    return lock_table_.take_resumed_owners();
   }
+
+  [[nodiscard]] std::vector<uint64_t> list_lock_keys() const override { return lock_table_.list_keys(); }
+  void set_remote_lock_keys(std::span<const uint64_t> keys) override { lock_table_.set_remote_keys(keys); }
+  void release_all_locks() override { lock_table_.release_all_locks(); }
 
  private:
   static constexpr size_t kPrefetchedProgramSize = 512;
@@ -115,12 +126,13 @@ class SqlProgramExecutor final : public ProgramExecutor {
   ProgramOutcome execute_statements(const DecodedProgram& program, std::optional<size_t> batch_index,
                                     const RunContext& run, Bytes& output,
                                     const ReadScnTracker* tracker = nullptr) {
-    const ReservationRequest& request = program.header.reservation;
-    RecordingPageAccess recorder(run, reservations_, request);
+    const LockRequest& request = program.header.lock_request;
+    RecordingPageAccess recorder(run, lock_table_, request);
     for (const PageId page_id : request.leaves) {
       // The answer must wait for the leaf's last change, so that the session's next snapshot includes it.
       run.pages.read_page(page_id);
-      recorder.get_needed_keys().push_back(get_leaf_key(page_id));
+      if (!request.ignores_reservations)
+        recorder.get_lock_recorder().add_lock(Lock::make_reservation(get_leaf_key(page_id)));
     }
     // Other programs run while a sliced one is suspended.
     const auto sliced_runner = run.control.is_sliced() ? std::make_unique<ProgramRunner>(registry_) : nullptr;
@@ -131,23 +143,31 @@ class SqlProgramExecutor final : public ProgramExecutor {
         tracker != nullptr && request.result_mode == ResultMode::kMessagesAtReadScn
             ? run_at_read_scn(program, runner, *tracker, recorder)
             : runner.run_statements(program, run, recorder, options);
-    const bool is_preview = request.kind == ProgramKind::kPreview;
-    std::vector<PreviewedRow> rows;
-    if (is_preview && outcome.status == ProgramStatus::kCompleted) rows = read_previewed_rows(program, run);
+    const bool is_locking_read = request.kind == ProgramKind::kLockingRead;
+    std::vector<AccessedRow> rows;
+    if (is_locking_read && outcome.status == ProgramStatus::kCompleted)
+      rows = read_accessed_rows(program, run);
     if (run.control.is_incomplete()) return {};
     if (tracker != nullptr && request.result_mode == ResultMode::kDigests && tracker->has_many_changes())
       outcome.status = ProgramStatus::kOutputTooLarge;
-    if (outcome.status == ProgramStatus::kCompleted) {
-      outcome.status = acquire_keys(request, recorder.get_needed_keys());
-    }
-    const uint64_t wait_id = outcome.status == ProgramStatus::kQueued ? request.owner_id : 0;
-    const bool is_final = wait_id == 0 && outcome.status != ProgramStatus::kUnknownStatement &&
-                          outcome.status != ProgramStatus::kOutdatedPlan;
-    if (request.kind == ProgramKind::kCommit && is_final) reservations_.release_keys(request.owner_id);
+    ProgramOutcome result;
+    if (request.needs_coordinator || !lock_table_.is_empty())
+      outcome.status =
+          apply_locks(lock_table_, request, outcome.status, recorder.get_lock_recorder(), result);
     append_output(outcome, runner, recorder, request.result_mode == ResultMode::kDigests ? tracker : nullptr,
                   output);
-    if (is_preview && outcome.status == ProgramStatus::kCompleted) Encoder(output).write_value(rows);
-    return {request.kind == ProgramKind::kCommit && outcome.status == ProgramStatus::kCompleted, wait_id};
+    if (is_locking_read && outcome.status == ProgramStatus::kCompleted) {
+      for (AccessedRow& row : rows) {
+        row.is_locked = lock_table_.is_claimed_by(
+            {.key = get_row_key(row.tree.stamp, row.key), .savepoint_number = UINT64_MAX}, request.owner_id);
+      }
+      Encoder(output).write_value(rows);
+      Encoder(output).write_value(SavepointRange::from_locks(recorder.get_lock_recorder().get_locks()));
+    }
+    result.should_commit =
+        request.kind == ProgramKind::kCommit && outcome.status == ProgramStatus::kCompleted;
+    if (result.should_commit) annotate_user_name(run, program.header.user.name);
+    return result;
   }
 
   // A trial on an overlay finds the read SCN. No page that a run has read changes before it ends.
@@ -157,7 +177,7 @@ class SqlProgramExecutor final : public ProgramExecutor {
     {
       SavepointPages overlay(run);
       const RunContext& trial_run = overlay.wrap_run(run);
-      RecordingPageAccess trial_recorder(trial_run, reservations_, program.header.reservation);
+      RecordingPageAccess trial_recorder(trial_run, lock_table_, program.header.lock_request);
       std::ignore = runner.run_statements(program, trial_run, trial_recorder);
     }
     if (run.control.is_incomplete()) return {};
@@ -177,16 +197,6 @@ class SqlProgramExecutor final : public ProgramExecutor {
     return rows.first(std::ranges::all_of(rows, has_leaf) ? rows.size() : 0);
   }
 
-  ProgramStatus acquire_keys(const ReservationRequest& request, std::span<const ReservationKey> keys) {
-    const bool is_commit = request.kind == ProgramKind::kCommit;
-    if (!is_commit && keys.size() > RecordingPageAccess::kMaxKeyCount) return ProgramStatus::kNeedsSession;
-    if (keys.empty() ||
-        reservations_.acquire_keys({request.owner_id, request.priority, request.duration, is_commit}, keys)) {
-      return ProgramStatus::kCompleted;
-    }
-    return ProgramStatus::kQueued;
-  }
-
   static void append_output(const ProgramRunner::Outcome& outcome, const ProgramRunner& runner,
                             const RecordingPageAccess& recorder, const ReadScnTracker* tracker,
                             Bytes& output) {
@@ -202,8 +212,10 @@ class SqlProgramExecutor final : public ProgramExecutor {
       encoder.write_value(make_statement_failure(*error));
     } else if (outcome.status == ProgramStatus::kConflict || outcome.status == ProgramStatus::kNeedsSession) {
       encoder.write_value(StatementConflict{outcome.statement_index, recorder.get_read_leaves(),
-                                            runner.get_missing_time_zone()});
+                                            runner.get_missing_time_zone(),
+                                            runner.get_call_server().get_missing_sequence()});
     }
+    runner.get_call_server().append_report(output);
   }
 
   sql::PlanCache plans_;
@@ -211,7 +223,7 @@ class SqlProgramExecutor final : public ProgramExecutor {
   ProgramRunner runner_{registry_};
   std::vector<RowAddress> batch_rows_;  // Only their leaves stay valid after prepare_batch.
   std::array<size_t, kMaxBatchProgramCount + 1> batch_row_offsets_{};
-  ReservationTable reservations_;
+  RowLockTable lock_table_;
 };
 
 }  // namespace

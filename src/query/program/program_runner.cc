@@ -5,17 +5,18 @@
 #include "common/base/reused_buffer.h"
 #include "query/program/backend_messages.h"
 #include "query/program/result_digest.h"
-#include "query/program/savepoint_pages.h"
 #include "query/program/statement_error.h"
-#include "query/sql/session_description.h"
+#include "query/program/statement_sequences.h"
+#include "query/sql/functions/session_description.h"
 #include "query/tree/restructuring.h"
+#include "query/tree/savepoint_pages.h"
 #include "query/tree/tree_store.h"
 
 namespace redoguard {
 namespace {
 
 constexpr size_t kMaxRetainedResultSize = kMebibyte;
-constexpr size_t kMaxTemporaryValuesSize = RecordingPageAccess::kMaxPreviewPageCount * kPageSize;
+constexpr size_t kMaxTemporaryValuesSize = RecordingPageAccess::kMaxLockingReadPageCount * kPageSize;
 // Later and larger statements are planned only when they run.
 constexpr uint32_t kMaxPreplannedStatementCount = 256;
 constexpr size_t kMaxPreplannedTextSize = 64 * kKibibyte;
@@ -29,6 +30,8 @@ class StatementPages {
   [[nodiscard]] const RunContext& wrap_run(const RunContext& run) {
     return overlay_ == nullptr ? run : overlay_->wrap_run(run);
   }
+
+  [[nodiscard]] bool is_rolled_back() const { return overlay_ != nullptr; }
 
   // Returns false if `marks` end more ranges than are open.
   [[nodiscard]] bool start_ranges(RollbackMarks marks) {
@@ -58,12 +61,50 @@ bool is_expected_planning_error(const ProgramStatement& statement, const sql::Sq
 // The status of a program whose `statement` has ended with `status` and `error`.
 ProgramStatus classify_failure(const ProgramStatement& statement, ProgramStatus status,
                                const std::optional<sql::SqlError>& error) {
-  if (status == ProgramStatus::kUnknownStatement || status == ProgramStatus::kOutdatedPlan) return status;
+  if (status == ProgramStatus::kUnknownStatement || status == ProgramStatus::kOutdatedPlan ||
+      status == ProgramStatus::kAborted)
+    return status;
   if (statement.action >= StatementAction::kVerify) status = ProgramStatus::kConflict;
   return status != ProgramStatus::kStatementFailed && error && !is_data_dependent(*error)
              ? ProgramStatus::kAborted
              : status;
 }
+
+// Repeats the values that the session has taken for a statement. A writer takes none itself.
+class RecordedSequences final : public sql::SequenceSource {
+ public:
+  explicit RecordedSequences(ByteSpan encoded_values) : encoded_values_(encoded_values) {}
+
+  int64_t take_next_value(uint64_t sequence_id, ByteSpan sequence) override {
+    return get_replay().take_next_value(sequence_id, sequence);
+  }
+  std::optional<int64_t> find_current_value(uint64_t sequence_id) override {
+    return get_replay().find_current_value(sequence_id);
+  }
+
+ private:
+  struct Replay final : sql::SequenceSource {
+    explicit Replay(ByteSpan bytes) : values(decode_sequence_values(bytes)) {}
+
+    int64_t take_next_value(uint64_t /*sequence_id*/, ByteSpan /*sequence*/) override {
+      throw StatementStopped{ProgramStatus::kNeedsSession};
+    }
+    std::optional<int64_t> find_current_value(uint64_t /*sequence_id*/) override {
+      throw StatementStopped{ProgramStatus::kNeedsSession};
+    }
+
+    SequenceValues values;
+    StatementSequences sequences{values, this};
+  };
+
+  StatementSequences& get_replay() {
+    if (replay_ == nullptr) replay_ = std::make_unique<Replay>(encoded_values_);
+    return replay_->sequences;
+  }
+
+  ByteSpan encoded_values_;
+  std::unique_ptr<Replay> replay_;
+};
 
 // Collects the result of one statement, and repeats the answers that its session gave.
 class ResultCollector final : public sql::RowSink, public sql::SessionFunctions {
@@ -137,7 +178,7 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
   std::string get_setting(std::string_view name) override {
     if (has_changed_setting_)
       return replay_call<std::string>(encode_session_call(SessionCallKind::kGetSetting, name));
-    for (const SessionAnswers::Setting& setting : get_answers().settings) {
+    for (const StatementInputs::Setting& setting : get_answers().settings) {
       sql::add_current_cost(sql::WorkMeter::kOperandCost);
       if (setting.name == name) return setting.value;
     }
@@ -148,9 +189,9 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
         replay_call<bool>(encode_session_call(SessionCallKind::kChangeSetting, name, value, is_local));
   }
   std::optional<sql::TimeZone> resolve_time_zone(std::string_view name) override {
-    if (statement_.options.session_answers.empty())
+    if (statement_.options.statement_inputs.empty())
       throw StatementStopped{ProgramStatus::kNeedsSession, std::string(name)};
-    for (const SessionAnswers::TimeZoneVersion& version : get_answers().time_zones) {
+    for (const StatementInputs::TimeZoneVersion& version : get_answers().time_zones) {
       sql::add_current_cost(sql::WorkMeter::kOperandCost);
       if (version.requested_name != name) continue;
       if (version.name.empty()) return std::nullopt;
@@ -176,21 +217,21 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
            (plan_.kind == sql::StatementKind::kSelect && statement_.action != StatementAction::kVerifyError);
   }
 
-  const SessionAnswers& get_answers() {
+  const StatementInputs& get_answers() {
     if (!answers_) {
-      Result<SessionAnswers> answers = decode_value<SessionAnswers>(statement_.options.session_answers);
+      Result<StatementInputs> answers = decode_value<StatementInputs>(statement_.options.statement_inputs);
       if (!answers) throw StatementStopped{ProgramStatus::kNeedsSession};
-      answers_ = std::make_unique<SessionAnswers>(std::move(*answers));
+      answers_ = std::make_unique<StatementInputs>(std::move(*answers));
     }
     return *answers_;
   }
 
   template <typename T>
   T replay_call(const Bytes& request) {
-    const std::vector<SessionAnswers::Call>& calls = get_answers().calls;
+    const std::vector<StatementInputs::Call>& calls = get_answers().calls;
     if (call_count_ == calls.size() || calls[call_count_].request != request)
       throw StatementStopped{ProgramStatus::kNeedsSession};
-    const SessionAnswers::Call& call = calls[call_count_++];
+    const StatementInputs::Call& call = calls[call_count_++];
     sql::add_current_cost(call.result.size());
     Result<T> result = decode_value<T>(call.result);
     if (!result) throw StatementStopped{ProgramStatus::kNeedsSession};
@@ -207,7 +248,7 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
   const RunOptions& options_;
   uint64_t row_count_ = 0;
   ResultDigest digest_;
-  std::unique_ptr<SessionAnswers> answers_;
+  std::unique_ptr<StatementInputs> answers_;
   size_t call_count_ = 0;
   bool has_changed_setting_ = false;
 };
@@ -241,7 +282,8 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
                                                      const RunOptions& options) {
   options_ = options;
   missing_time_zone_.reset();
-  reports_digests_ = program.header.reservation.result_mode == ResultMode::kDigests;
+  call_server_.start_run(program.header.call_request);
+  reports_digests_ = program.header.lock_request.result_mode == ResultMode::kDigests;
   std::span<const RowAddress> located_rows = options.located_rows;
   clear_buffer(results_, kMaxRetainedResultSize);
   clear_buffer(messages_, kMaxRetainedResultSize);
@@ -249,16 +291,20 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
   const ProgramHeader& header = program.header;
   Outcome outcome{ProgramStatus::kCompleted};
   if (header.statement_count == 0) return outcome;
-  std::optional<uint64_t> catalog_stamp = read_catalog_stamp(run);
-  if (catalog_stamp && located_rows.empty() && !run.control.is_sliced())
-    plan_statements(program, *catalog_stamp, run);
-  sql::ExecutionContext context{.transaction_time = header.transaction_time, .origin = header.origin};
-  if (header.reservation.kind == ProgramKind::kPreview) context.temporary_values = &temporary_values_;
+  std::optional<uint64_t> catalog_version_id = read_catalog_version_id(run);
+  if (catalog_version_id && located_rows.empty() && !run.control.is_sliced())
+    plan_statements(program, *catalog_version_id, run);
+  sql::ExecutionContext context{.transaction_time = header.transaction_time,
+                                .origin = header.origin,
+                                .branch = header.branch,
+                                .placement_stamps = &registry_.placement_stamps};
+  if (header.lock_request.kind == ProgramKind::kLockingRead) context.temporary_values = &temporary_values_;
+  std::vector<sql::DeferredCheck> deferred_checks;
   if (!located_rows.empty()) located_rows = take_index_addresses(located_rows, header.statement_count);
   ByteSpan statements = program.statements;
   ProgramStatement statement;
   StatementPages pages(run);
-  for (uint32_t index = 0; index < header.statement_count && catalog_stamp; ++index) {
+  for (uint32_t index = 0; index < header.statement_count && catalog_version_id; ++index) {
     if (located_rows.empty()) {
       if (!locate_rows(program, statements, header.statement_count - index, run)) break;
       located_rows = take_index_addresses(rows_, header.statement_count - index);
@@ -271,21 +317,38 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
     outcome.status = ProgramStatus::kMalformed;
     if (!take_statement(program, statements, statement) || !pages.start_ranges(statement.options.rollbacks))
       break;
-    context.transaction_time = header.transaction_time + statement.options.time_offset;
+    // Each transaction of a group has its own time.
+    const WallTime transaction_time = header.transaction_time + statement.options.time_offset;
+    if (transaction_time != context.transaction_time &&
+        !run_deferred_checks(deferred_checks, run, context, outcome))
+      return outcome;
+    context.transaction_time = transaction_time;
+    const bool commits = header.lock_request.kind == ProgramKind::kCommit && options.checks_deferred_keys &&
+                         !pages.is_rolled_back();
+    context.deferred_checks = commits ? &deferred_checks : nullptr;
     context.time_zone = select_time_zone(statement.options);
+    context.role_id = statement.options.assumed_role_id.value_or(header.user.role_id);
     // A planning error belongs to the Parse message, if there was one, which only the session can answer
     // again.
     outcome.status =
         statement.needs_description ? ProgramStatus::kStatementFailed : ProgramStatus::kNeedsSession;
     outcome.error = capture_statement_error([&] {
       const tl::expected<sql::PlanPointer, ProgramStatus> plan =
-          registry_.get_plan(statement, *catalog_stamp, pages.wrap_run(run));
+          registry_.get_plan(statement, *catalog_version_id, pages.wrap_run(run));
       outcome.status = plan ? ProgramStatus::kStatementFailed : plan.error();
       if (!plan) return;
-      outcome.status = run_plan(statement, **plan, program.get_block(statement), leaf_hint,
-                                pages.wrap_run(recorder.start_statement(statement, **plan)), context);
-      if ((*plan)->kind >= sql::StatementKind::kCreateTable)
-        catalog_stamp = read_catalog_stamp(pages.wrap_run(run));
+      // A schema change could rename what a check refers to.
+      if (commits && (*plan)->kind >= sql::StatementKind::kCreateTable &&
+          !run_deferred_checks(deferred_checks, run, context, outcome))
+        throw sql::SqlError(*outcome.error);
+      context.lock_observer =
+          pages.is_rolled_back() ? nullptr : recorder.prepare_lock_observer(statement, **plan);
+      const RunContext& statement_run =
+          call_server_.start_statement(index, pages.wrap_run(recorder.start_statement(statement, **plan)));
+      outcome.status =
+          run_plan(statement, **plan, program.get_block(statement), leaf_hint, statement_run, context);
+      if ((*plan)->kind >= sql::StatementKind::kCreateTable || (*plan)->assigns_sequences)
+        catalog_version_id = read_catalog_version_id(pages.wrap_run(run));
     });
     if (outcome.error && is_expected_planning_error(statement, *outcome.error))
       outcome.status = ProgramStatus::kCompleted;
@@ -293,30 +356,47 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
       outcome.result_count += statement.action == StatementAction::kReport ? 1 : 0;
     } else if (run.control.is_incomplete()) {
       // While pages are missing a failure means nothing, and later statements reveal more missing pages.
-      catalog_stamp = read_catalog_stamp(pages.wrap_run(run));
+      catalog_version_id = read_catalog_version_id(pages.wrap_run(run));
     } else {
       outcome.status = classify_failure(statement, outcome.status, outcome.error);
       break;
     }
     if (statement.options.rollbacks.end_count > 0) {
       pages.end_ranges(statement.options.rollbacks);
-      catalog_stamp = read_catalog_stamp(pages.wrap_run(run));
+      catalog_version_id = read_catalog_version_id(pages.wrap_run(run));
     }
   }
   outcome.row_sequence = context.row_sequence;
+  if (outcome.status == ProgramStatus::kCompleted)
+    run_deferred_checks(deferred_checks, run, context, outcome);
   return outcome;
+}
+
+bool ProgramRunner::run_deferred_checks(std::vector<sql::DeferredCheck>& checks, const RunContext& run,
+                                        sql::ExecutionContext& context, Outcome& outcome) {
+  if (checks.empty()) return true;
+  context.deferred_checks = &checks;
+  context.session = nullptr;
+  context.lock_observer = nullptr;
+  std::optional<sql::SqlError> error =
+      capture_statement_error([&] { executor_.run_deferred_checks(run, context); });
+  if (!error || run.control.is_incomplete()) return true;
+  outcome.status = ProgramStatus::kAborted;
+  outcome.error = std::move(error);
+  return false;
 }
 
 // A plan that is made after a missing page is not cached, and an instance that forwards all its programs
 // never has a run without one.
-void ProgramRunner::plan_statements(const DecodedProgram& program, uint64_t catalog_stamp,
+void ProgramRunner::plan_statements(const DecodedProgram& program, uint64_t catalog_version_id,
                                     const RunContext& run) {
   ByteSpan statements = program.statements;
   ProgramStatement statement;
   for (uint32_t count = 0;
        count < kMaxPreplannedStatementCount && take_statement(program, statements, statement); ++count) {
-    if (statement.definition.size() > kMaxPreplannedTextSize ||
-        capture_statement_error([&] { std::ignore = registry_.get_plan(statement, catalog_stamp, run); }) ||
+    if (statement.definition.size() > kMaxPreplannedTextSize || capture_statement_error([&] {
+          std::ignore = registry_.get_plan(statement, catalog_version_id, run);
+        }) ||
         run.control.is_incomplete()) {
       return;
     }
@@ -359,20 +439,31 @@ ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const s
   if (statement.tree != TreeId{} &&
       (statement.tree != plan.tree || statement.definition_stamp != plan.definition_stamp))
     return ProgramStatus::kOutdatedPlan;
-  if (plan.uses_session_functions && options.session_answers.empty()) return ProgramStatus::kNeedsSession;
+  // The session's plan of a call is renewed by an execution on a snapshot.
+  if (is_precomputed && statement.tree == TreeId{} &&
+      (!plan.has_call_arguments || statement.definition_stamp != plan.definition_stamp))
+    return ProgramStatus::kNeedsSession;
+  if (plan.uses_session_functions && options.statement_inputs.empty()) return ProgramStatus::kNeedsSession;
   run.control.count_work(1);
   messages_.clear();
-  if (statement.needs_description && plan.returns_rows) append_row_description(plan.columns, {}, messages_);
+  if (statement.needs_description && plan.returns_rows) {
+    append_row_description(plan.columns, {}, messages_);
+    sql::add_current_cost(messages_.size());
+  }
   std::optional<size_t> max_message_size;
   if (statement.action == StatementAction::kReport && !reports_digests_)
     max_message_size = kMaxProgramOutputSize - std::min(results_.size(), kMaxProgramOutputSize);
   ResultCollector collector(statement, plan, context.time_zone, max_message_size, messages_,
                             temporary_values_, options_);
   context.session = &collector;
+  RecordedSequences sequences(options.sequence_values);
+  context.sequences = &sequences;
+  if (options.sequence_values.empty()) context.sequences = &call_server_;
   context.random = options.random_seed == sql::RandomBlock{}
                        ? nullptr
                        : &(random_ = sql::RandomSource(options.random_seed));
-  context.allows_pending_change = options.allows_pending_change;
+  context.pending_change_id = options.allows_pending_change ? derive_change_id(options.random_seed) : 0;
+  context.first_step_time = options.allows_pending_change ? std::optional(read_step_time()) : std::nullopt;
   const std::string literal_zone_name(options.literal_time_zone);
   context.literal_time_zone.reset();
   if (!literal_zone_name.empty()) {
@@ -406,6 +497,8 @@ ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const s
     return collector.finish_digest(row_count) == options.digest ? ProgramStatus::kCompleted
                                                                 : ProgramStatus::kConflict;
   }
+  // A result without rows can still have a RowDescription or notices.
+  if (max_message_size && messages_.size() > *max_message_size) return ProgramStatus::kOutputTooLarge;
   if (reports_digests_) messages_ = collector.finish_digest(row_count);
   append_statement_result({row_count, messages_}, results_);
   return ProgramStatus::kCompleted;

@@ -2,6 +2,7 @@
 
 #include "query/program/recording_page_access.h"
 #include "query/program/statement_registry.h"
+#include "query/program/writer_calls.h"
 #include "query/tree/leaf_request.h"
 
 namespace redoguard {
@@ -27,6 +28,7 @@ struct RunOptions {
   std::span<const RowAddress> located_rows;  // Empty, or the requested leaves of append_row_addresses.
   Scn min_current_scn;                       // For ResultMode::kMessagesAtReadScn.
   ResultStream* stream = nullptr;
+  bool checks_deferred_keys = true;  // False if later statements of the transaction may still repair them.
 };
 
 // Runs the statements of programs, one program at a time.
@@ -49,9 +51,13 @@ class ProgramRunner {
   [[nodiscard]] ByteSpan get_results() const { return results_; }
   // Of the last run; see StatementConflict.
   [[nodiscard]] const std::optional<std::string>& get_missing_time_zone() const { return missing_time_zone_; }
+  [[nodiscard]] const CallServer& get_call_server() const { return call_server_; }
 
  private:
-  void plan_statements(const DecodedProgram& program, uint64_t catalog_stamp, const RunContext& run);
+  // Returns false, and sets `outcome`, if one of `checks` fails.
+  bool run_deferred_checks(std::vector<sql::DeferredCheck>& checks, const RunContext& run,
+                           sql::ExecutionContext& context, Outcome& outcome);
+  void plan_statements(const DecodedProgram& program, uint64_t catalog_version_id, const RunContext& run);
   // Fills `rows_` for the first of the remaining statements. Returns false if pages are missing, and running
   // the statements would probably find no others.
   bool locate_rows(const DecodedProgram& program, ByteSpan statements, size_t statement_count,
@@ -68,6 +74,7 @@ class ProgramRunner {
   RunOptions options_;  // These two are of the current run.
   bool reports_digests_ = false;
   sql::Executor executor_;
+  CallServer call_server_{registry_.placement_stamps};
   sql::RandomSource random_;
   sql::NamedTimeZone time_zone_;  // The last one that was available.
   std::optional<std::string> missing_time_zone_;

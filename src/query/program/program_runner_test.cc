@@ -21,10 +21,10 @@ ProgramRunner::Outcome run_program(const SharedBytes& encoded_program, MemoryPag
   const DecodedProgram program = decode_program(encoded_program.get_span()).value();
   sql::PlanCache plans;
   StatementRegistry registry(plans);
-  const ReservationTable reservations;
+  const RowLockTable lock_table;
   ProgramRunner::Outcome outcome;
   pages.run_transaction(0, [&] {
-    RecordingPageAccess recorder(pages.get_context(), reservations, program.header.reservation);
+    RecordingPageAccess recorder(pages.get_context(), lock_table, program.header.lock_request);
     outcome = ProgramRunner(registry).run_statements(program, pages.get_context(), recorder);
   });
   return outcome;
@@ -75,8 +75,8 @@ TEST(ProgramRunnerTest, PlansAllStatementsBeforeReadingAnyRow) {
   const DecodedProgram program = decode_program(encoded_program.get_span()).value();
   sql::PlanCache plans;
   StatementRegistry registry(plans);
-  const ReservationTable reservations;
-  RecordingPageAccess recorder(pages.get_context(), reservations, program.header.reservation);
+  const RowLockTable lock_table;
+  RecordingPageAccess recorder(pages.get_context(), lock_table, program.header.lock_request);
   std::ignore = ProgramRunner(registry).run_statements(program, pages.get_context(), recorder);
   ASSERT_TRUE(pages.get_context().control.is_incomplete());
   // An incomplete run caches no further plan, so only a cached one is returned twice.
@@ -84,6 +84,16 @@ TEST(ProgramRunnerTest, PlansAllStatementsBeforeReadingAnyRow) {
     const sql::PlanPointer plan = plans.get_plan(parsed.statement->text, {}, pages.get_context());
     EXPECT_EQ(plans.get_plan(parsed.statement->text, {}, pages.get_context()), plan);
   }
+}
+
+TEST(ProgramRunnerTest, DescriptionsOfEmptyResultsCountTowardsTheOutputLimit) {
+  sql::TestDatabase database;
+  std::string columns = "id int";
+  for (int index = 1; index < 1600; ++index) columns += fmt::format(", c{:061} int", index);
+  database.run_query(fmt::format("CREATE TABLE wide ({})", columns));
+  std::string query;
+  for (int count = 0; count < 600; ++count) query += "SELECT * FROM wide;";
+  EXPECT_EQ(run_program(build_program(query), database.pages).status, ProgramStatus::kOutputTooLarge);
 }
 
 TEST(ProgramRunnerTest, DamagedDataIsNoConflict) {

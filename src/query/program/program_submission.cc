@@ -13,9 +13,6 @@ constexpr size_t kMaxPlannedTextSize = kMebibyte;
 // A program up to this size shares the allocation of the values.
 constexpr size_t kMaxCopiedProgramSize = 64 * kKibibyte;
 constexpr size_t kExpectedProgramSize = 384;
-constexpr size_t kInterruptCheckInterval = 64;  // In statements.
-// Covers the time between the announcement of a page and the grant of its reservation.
-constexpr Duration kGrantMargin = 1s;
 
 bool changes_schema(const LoggedStatement& logged) {
   return logged.statement->kind >= sql::StatementKind::kCreateTable;
@@ -31,29 +28,37 @@ bool needs_space(const LoggedStatement& logged) { return logged.statement->is_wr
 
 }  // namespace
 
-CommitRequest ProgramSubmission::build_request(const ReservationRequest& reservation,
+CommitRequest ProgramSubmission::build_request(const LockRequest& lock_request,
                                                absl::FunctionRef<void()> check_for_interrupt) {
   builder_.restore_parameters();
   const std::span<const LoggedStatement> logged_statements = builder_.get_statements();
-  if (statements_.empty()) {
-    for (const LoggedStatement& logged : logged_statements)
+  if (statements_.size() < logged_statements.size()) {
+    for (const LoggedStatement& logged : logged_statements.subspan(statements_.size())) {
+      if ((statements_.size() + 1) % kInterruptCheckInterval == 0) check_for_interrupt();
       statements_.push_back(cache_.get_statement(logged));
+      if (logged.call_plan != nullptr) statements_.back()->plan = logged.call_plan;
+    }
     plannable_count_ = std::ranges::find_if(logged_statements, changes_schema) - logged_statements.begin();
+    // A schema change could create or restart a sequence.
+    if (lender_ != nullptr && plannable_count_ == statements_.size() &&
+        builder_.get_size() <= kMaxPrecomputedSize)
+      calls_.emplace(*lender_, builder_, statements_);
   }
   const std::vector<std::string> table_names = plan_statements(check_for_interrupt);
   awaits_catalog_ = !table_names.empty() && !std::exchange(has_requested_catalog_, true);
   if (awaits_catalog_) return {build_service_program(ProgramKind::kReadCatalog, encode_value(table_names))};
 
+  table_version_ = cache_.get_table_version();
   CommitRequest request;
   request.placement.frees_space = std::ranges::none_of(logged_statements, needs_space) &&
                                   std::ranges::any_of(logged_statements, frees_space);
-  request.placement.has_reservations = reservation.has_reservations;
-  if (reservation.kind == ProgramKind::kPreview && reservation.is_retry)
-    request.placement.reservation_lifetime = reservation.duration + kGrantMargin;
+  // A sample of a TRUNCATE would route the new tree, and so all later work on it, to this session's instance.
+  request.placement.is_background = request.placement.frees_space;
+  request.placement.needs_coordinator = lock_request.needs_coordinator;
   if (builder_.get_size() <= kMaxPrecomputedSize) {
-    encode_program(reservation, check_for_interrupt, request);
+    encode_program(lock_request, check_for_interrupt, request);
   } else {
-    request.program = builder_.build_program(transaction_time_, origin_, reservation);
+    request.program = builder_.build_program(transaction_time_, origin_, lock_request, check_for_interrupt);
   }
   if (request.program.size() > kMaxForwardedSize) {
     request.placement.rows = {};
@@ -67,14 +72,9 @@ std::vector<std::string> ProgramSubmission::plan_statements(absl::FunctionRef<vo
   for (const std::shared_ptr<CachedStatement>& cached : std::span(statements_).first(plannable_count_)) {
     if (cached->plan != nullptr || cached->statement->text.size() > kMaxPlannedTextSize) continue;
     check_for_interrupt();
-    auto [plan, table_name] =
-        cache_.planner.plan_statement(cached->statement->text, get_types(cached->parameter_types));
-    // The parameters, COPY data and result formats are encoded for the described plan.
-    if (plan != nullptr && (cached->described_plan == nullptr ||
-                            encode_plan_signature(*plan) == encode_plan_signature(*cached->described_plan))) {
-      cached->plan = std::move(plan);
-    } else if (!table_name.empty() && std::ranges::count(table_names, table_name) == 0) {
-      table_names.push_back(std::move(table_name));
+    cache_.plan_statement(*cached);
+    for (const std::string& name : cached->missing_table_names) {
+      if (std::ranges::count(table_names, name) == 0) table_names.push_back(name);
     }
   }
   return table_names;
@@ -83,11 +83,13 @@ std::vector<std::string> ProgramSubmission::plan_statements(absl::FunctionRef<vo
 const sql::Plan* ProgramSubmission::find_plan(size_t index) const {
   const sql::Plan* plan = statements_[index]->plan.get();
   const bool is_executed = builder_.get_statements()[index].action != StatementAction::kDescribe;
-  return index < plannable_count_ && is_executed && plan != nullptr && sql::can_precompute(*plan) ? plan
-                                                                                                  : nullptr;
+  if (index >= plannable_count_ || !is_executed || plan == nullptr) return nullptr;
+  const bool is_call = plan->has_call_arguments && calls_ &&
+                       builder_.get_statements()[index].action == StatementAction::kReport;
+  return is_call || sql::can_precompute(*plan) ? plan : nullptr;
 }
 
-void ProgramSubmission::encode_program(const ReservationRequest& reservation,
+void ProgramSubmission::encode_program(const LockRequest& lock_request,
                                        absl::FunctionRef<void()> check_for_interrupt,
                                        CommitRequest& request) {
   const auto workspace = cache_.borrow_workspace();
@@ -98,8 +100,9 @@ void ProgramSubmission::encode_program(const ReservationRequest& reservation,
   // A later reallocation would copy the blocks without yielding.
   if (parameter_size > kMaxCopiedProgramSize) program.reserve(2 * parameter_size);
   const bool has_values =
-      reservation.kind == ProgramKind::kCommit && !has_inline_values_ && parameter_size <= kMaxForwardedSize;
-  const sql::PrecomputationOutput output{program, has_values ? &values : nullptr, kMaxPrecomputedSize};
+      lock_request.kind == ProgramKind::kCommit && !has_inline_values_ && parameter_size <= kMaxForwardedSize;
+  const sql::PrecomputationOutput output{program, has_values ? &values : nullptr, kMaxPrecomputedSize,
+                                         &workspace->argument_keys};
   for (size_t index = 0; index < statements_.size(); ++index) {
     if (index % kInterruptCheckInterval == kInterruptCheckInterval - 1) check_for_interrupt();
     LoggedStatement& logged = builder_.get_statement(index);
@@ -117,22 +120,42 @@ void ProgramSubmission::encode_program(const ReservationRequest& reservation,
     if (plan != nullptr) {
       statement.tree = plan->tree;
       statement.definition_stamp = plan->definition_stamp;
+      const size_t values_size = values.size();
+      const bool takes_values =
+          logged.action == StatementAction::kReport && !(calls_ && calls_->uses_offer(index));
+      StatementSequences sequences(logged.sequence_values, takes_values ? sequences_ : nullptr);
+      workspace->argument_keys.clear();
       statement.block_kind =
           workspace->executor.precompute_block(*plan, parameters,
                                                {.transaction_time = transaction_time_ + logged.time_offset,
                                                 .time_zone = logged.time_zone.zone,
                                                 .origin = origin_,
-                                                .literal_time_zone = logged.find_literal_time_zone()},
+                                                .literal_time_zone = logged.find_literal_time_zone(),
+                                                .sequences = &sequences},
                                                output, check_for_interrupt);
+      // Calls outside the inserted rows take their values in an order that only a whole execution repeats.
+      if (sequences.has_remaining_values()) {
+        statement.block_kind = sql::BlockKind::kParameters;
+        program.resize(statement.block.offset);
+        values.resize(values_size);
+      }
+      statement.options.sequence_values = statement.block_kind == sql::BlockKind::kParameters
+                                              ? get_sequence_bytes(logged.sequence_values)
+                                              : ByteSpan();
       const ByteSpan block = ByteSpan(program).substr(statement.block.offset);
-      request.placement.add_row(plan->key_tree_stamp,
-                                block.empty() ? block : sql::get_precomputed_key(block));
+      if (!plan->has_call_arguments) {
+        request.placement.add_row(plan->key_tree_stamp,
+                                  block.empty() ? block : sql::get_precomputed_key(block));
+      } else if (calls_ && !block.empty()) {
+        calls_->add_call(index, workspace->argument_keys, request.placement);
+      }
     }
     if (statement.block_kind == sql::BlockKind::kParameters) program.append(parameters);
     statement.block.size = program.size() - statement.block.offset;
     append_statement(statement, workspace->statements);
   }
-  finish_program({transaction_time_, origin_, static_cast<uint32_t>(statements_.size()), reservation},
+  finish_program({transaction_time_, origin_, static_cast<uint32_t>(statements_.size()), lock_request,
+                  builder_.get_branch(), builder_.get_user(), calls_ ? calls_->build_request() : ByteSpan()},
                  workspace->statements, program);
   if (program.size() > kMaxCopiedProgramSize) {
     request.program = SharedBytes(std::exchange(program, {}));
@@ -147,15 +170,15 @@ void ProgramSubmission::encode_program(const ReservationRequest& reservation,
 
 bool ProgramSubmission::handle_result(CommitResult& result) {
   if (awaits_catalog_) return handle_catalog_result(result);
+  if (calls_ && calls_->handle_result(result)) return true;
   if (result.outcome == CommitOutcome::kValuesExpired) return !std::exchange(has_inline_values_, true);
   if (has_status(result, ProgramStatus::kUnknownStatement)) {
     ++cache_.registry_generation;
     return !std::exchange(repeats_definitions_, true);
   }
   if (has_status(result, ProgramStatus::kOutdatedPlan)) {
-    cache_.planner = {};
+    cache_.discard_plans(statements_, table_version_);
     has_requested_catalog_ = false;
-    for (const std::shared_ptr<CachedStatement>& cached : statements_) cached->plan.reset();
     if (++outdated_plan_count_ == kMaxOutdatedPlanCount) plannable_count_ = 0;
     return outdated_plan_count_ <= kMaxOutdatedPlanCount;
   }
@@ -169,10 +192,10 @@ bool ProgramSubmission::handle_result(CommitResult& result) {
 bool ProgramSubmission::handle_catalog_result(CommitResult& result) {
   // The transaction itself has not been sent.
   if (result.outcome == CommitOutcome::kUnknown) result.outcome = CommitOutcome::kUnavailable;
-  if (has_status(result, ProgramStatus::kCompleted)) {
-    for (const Bytes& row : decode_service_output<std::vector<Bytes>>(result.output))
-      cache_.planner.add_catalog_row(row);
-  }
+  // Another session may have received the same rows first.
+  const auto needs_table = [](const auto& cached) { return !cached->missing_table_names.empty(); };
+  if (has_status(result, ProgramStatus::kCompleted) && std::ranges::any_of(statements_, needs_table))
+    cache_.add_catalog_rows(decode_service_output<std::vector<Bytes>>(result.output));
   return has_output(result);
 }
 

@@ -3,7 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "common/protocol/commit.h"
-#include "query/program/statement_cache.h"
+#include "query/program/call_submission.h"
 
 namespace redoguard {
 
@@ -18,12 +18,21 @@ class ProgramSubmission {
   // A larger transaction is sent as it is, because its precomputed copy would double its memory.
   static constexpr size_t kMaxPrecomputedSize = 128 * kMebibyte;
 
-  ProgramSubmission(StatementCache& cache, ProgramBuilder& builder, WallTime transaction_time, uint8_t origin)
-      : cache_(cache), builder_(builder), transaction_time_(transaction_time), origin_(origin) {}
+  ProgramSubmission(StatementCache& cache, ProgramBuilder& builder, WallTime transaction_time, uint8_t origin,
+                    sql::SequenceSource* sequences = nullptr)
+      : cache_(cache),
+        builder_(builder),
+        transaction_time_(transaction_time),
+        origin_(origin),
+        sequences_(sequences) {}
+
+  // For a commit whose reported statements have not run anywhere, and can be repeated on a snapshot after
+  // kNeedsSession. It may then use a CallSubmission. `lender` must outlive it.
+  void enable_calls(SequenceLender& lender) { lender_ = &lender; }
 
   // The builder must hold the same statements in each call, and needs restore_parameters before another use.
   // Long work calls `check_for_interrupt`, which may yield, and may throw 57014 or anything but an SqlError.
-  [[nodiscard]] CommitRequest build_request(const ReservationRequest& reservation,
+  [[nodiscard]] CommitRequest build_request(const LockRequest& lock_request,
                                             absl::FunctionRef<void()> check_for_interrupt);
   // Returns true if another request must follow. Otherwise `result` is that of the transaction.
   [[nodiscard]] bool handle_result(CommitResult& result);
@@ -33,7 +42,7 @@ class ProgramSubmission {
   std::vector<std::string> plan_statements(absl::FunctionRef<void()> check_for_interrupt);
   // nullptr unless the statement at `index` can be precomputed.
   [[nodiscard]] const sql::Plan* find_plan(size_t index) const;
-  void encode_program(const ReservationRequest& reservation, absl::FunctionRef<void()> check_for_interrupt,
+  void encode_program(const LockRequest& lock_request, absl::FunctionRef<void()> check_for_interrupt,
                       CommitRequest& request);
   bool handle_catalog_result(CommitResult& result);
 
@@ -41,8 +50,12 @@ class ProgramSubmission {
   ProgramBuilder& builder_;
   WallTime transaction_time_;
   uint8_t origin_;
+  sql::SequenceSource* sequences_;  // For the statements that have not run yet.
   absl::InlinedVector<std::shared_ptr<CachedStatement>, 6> statements_;
+  SequenceLender* lender_ = nullptr;
+  std::optional<CallSubmission> calls_;
   size_t plannable_count_ = 0;  // The statements before the first schema change.
+  uint64_t table_version_ = 0;  // That of the cache when the last program was encoded.
   bool has_requested_catalog_ = false;
   bool awaits_catalog_ = false;
   bool repeats_definitions_ = false;

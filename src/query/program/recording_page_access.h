@@ -1,38 +1,48 @@
 #pragma once
 
-#include "query/program/program.h"
-#include "query/program/reservation_table.h"
+#include "query/program/row_lock_recorder.h"
 
 namespace redoguard {
 
-[[nodiscard]] ReservationKey get_leaf_key(PageId page_id);
-
-// Records which rows and leaves the statements of one program read, and which reservations block their
-// writes.
+// Records the leaves that the statements of one program read, and adds what follows from their accesses to a
+// RowLockRecorder: the reservations of a retry, those that block a write, and the tables of a schema change.
 class RecordingPageAccess final : public PageAccess, public RowObserver {
  public:
   // Each list of keys or leaves is cut off after this many and one more.
   static constexpr size_t kMaxKeyCount = 256;
-  // A preview that reads more pages throws StatementStopped.
-  static constexpr size_t kMaxPreviewPageCount = 1024;
+  // A locking read that reads more pages throws StatementStopped.
+  static constexpr size_t kMaxLockingReadPageCount = 1024;
 
-  RecordingPageAccess(const RunContext& run, const ReservationTable& reservations,
-                      const ReservationRequest& request)
+  RecordingPageAccess(const RunContext& run, const RowLockTable& lock_table, const LockRequest& request)
       : run_(run),
         recording_run_{*this,      run.values,       run.changes, run.control,
                        run.stream, run.stream_count, this,        run.request_values},
-        reservations_(reservations),
-        request_(request) {}
+        lock_table_(lock_table),
+        request_(request),
+        lock_recorder_(lock_table, request),
+        // Other transactions can take locks during a sliced run.
+        checks_locks_(request.kind == ProgramKind::kCommit &&
+                      (!lock_table.is_empty() || run.control.is_sliced())) {}
   RecordingPageAccess(const RecordingPageAccess&) = delete;
   RecordingPageAccess& operator=(const RecordingPageAccess&) = delete;
 
   // Returns the context in which the statement must run, which records nothing if nothing is needed.
   [[nodiscard]] const RunContext& start_statement(const ProgramStatement& statement, const sql::Plan& plan);
 
+  // For sql::ExecutionContext::lock_observer.
+  [[nodiscard]] sql::RowLockObserver* prepare_lock_observer(const ProgramStatement& statement,
+                                                            const sql::Plan& plan) {
+    const bool takes_locks = statement.locks_rows && request_.kind == ProgramKind::kLockingRead;
+    if (!takes_locks &&
+        !(checks_locks_ && (statement.locks_rows || plan.kind != sql::StatementKind::kSelect)))
+      return nullptr;
+    lock_recorder_.start_statement(plan, statement.options.savepoint_number);
+    return &lock_recorder_;
+  }
+
   // Of the last statement, if it is verified.
   [[nodiscard]] const std::vector<PageId>& get_read_leaves() const { return read_leaves_; }
-  // For a preview, what its statements reserve or wait for. For a commit, the reservations that block it.
-  [[nodiscard]] std::vector<ReservationKey>& get_needed_keys() { return needed_keys_; }
+  [[nodiscard]] RowLockRecorder& get_lock_recorder() { return lock_recorder_; }
 
   const Page* read_page(PageId page_id) override;
   const Page* open_page_for_write(PageId page_id) override;
@@ -46,19 +56,22 @@ class RecordingPageAccess final : public PageAccess, public RowObserver {
   void prefetch_pages(std::span<const PageId> page_ids) override { run_.pages.prefetch_pages(page_ids); }
 
  private:
-  void add_needed_key(ReservationKey key);
+  void add_reservation(LockKey key);
   void reserve_scanned_leaf(PageId page_id, const Page& leaf, uint64_t tree_stamp);
   void check_leaf_of_new_row(PageId page_id);
-  void check_write(ReservationKey key);
+  void check_write(LockKey key);
 
   const RunContext& run_;
   RunContext recording_run_;
-  const ReservationTable& reservations_;
-  const ReservationRequest& request_;
+  const RowLockTable& lock_table_;
+  const LockRequest& request_;
+  RowLockRecorder lock_recorder_;
+  bool checks_locks_;
   size_t read_page_count_ = 0;
-  std::vector<ReservationKey> needed_keys_;
+  std::vector<LockKey> reserved_keys_;
   // Of the current statement.
   bool checks_writes_ = false;
+  bool locks_tables_ = false;
   bool reserves_rows_ = false;
   bool records_leaves_ = false;
   bool reserves_leaves_ = false;       // A range scan also depends on the absence of rows.

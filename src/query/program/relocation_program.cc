@@ -2,6 +2,7 @@
 
 #include "common/base/check.h"
 #include "query/program/service_program.h"
+#include "query/sql/table/placement_stamps.h"
 
 namespace redoguard {
 
@@ -18,7 +19,8 @@ CommitRequest build_relocation_request(const sql::Table& table,
   }
   CommitRequest request{build_service_program(ProgramKind::kRelocateValues, encode_value(arguments)),
                         SharedBytes(std::move(values))};
-  if (!relocations.empty()) request.placement.add_row(table.tree.stamp, relocations.front().key);
+  if (!relocations.empty())
+    request.placement.add_row(sql::get_placement_stamp(table), relocations.front().key);
   request.placement.is_background = true;
   return request;
 }

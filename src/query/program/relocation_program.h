@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/protocol/commit.h"
-#include "query/sql/table.h"
+#include "query/sql/table/table.h"
 #include "query/tree/value_usage.h"
 
 namespace redoguard {

@@ -6,7 +6,7 @@
 #include <array>
 
 #include "common/base/check.h"
-#include "query/sql/work_meter.h"
+#include "query/sql/types/work_meter.h"
 
 namespace redoguard {
 namespace {

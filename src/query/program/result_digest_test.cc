@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "query/sql/work_meter.h"
+#include "query/sql/types/work_meter.h"
 
 namespace redoguard {
 namespace {

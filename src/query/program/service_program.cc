@@ -1,6 +1,7 @@
 #include "query/program/service_program.h"
 
 #include "query/program/statement_error.h"
+#include "query/sql/types/record_codec.h"
 #include "query/tree/page_allocator.h"
 #include "query/tree/tree_store.h"
 #include "query/tree/value_usage.h"
@@ -28,20 +29,28 @@ sql::ChangeStatus run_change_step(const ChangeStepArguments& arguments, const Ru
   const std::string zone_name(arguments.time_zone);
   const sql::TimeZone zone = sql::find_time_zone_version(zone_name, arguments.time_zone_checksum)
                                  .value_or(sql::TimeZone::make_unavailable(zone_name));
-  return sql::run_change_step(run, arguments.change_id, arguments.action, {arguments.transaction_time, zone});
+  return sql::run_change_step(run, arguments.change_id, arguments.action, {arguments.transaction_time, zone},
+                              read_step_time(), {arguments.index_position, arguments.entries});
 }
 
 Bytes compute_result(const DecodedProgram& program, const RunContext& run) {
-  if (program.header.reservation.kind == ProgramKind::kReadCatalog)
+  if (program.header.lock_request.kind == ProgramKind::kReadCatalog)
     return encode_value(read_catalog_rows(decode_arguments<std::vector<ByteSpan>>(program), run));
-  if (program.header.reservation.kind == ProgramKind::kChangeStep)
+  if (program.header.lock_request.kind == ProgramKind::kChangeStep)
     return encode_value(run_change_step(decode_arguments<ChangeStepArguments>(program), run));
-  if (program.header.reservation.kind == ProgramKind::kEraseCounters) {
+  if (program.header.lock_request.kind == ProgramKind::kReserveSequence) {
+    const auto arguments = decode_arguments<SequenceArguments>(program);
+    TreeStore store(run);
+    return encode_value(
+        sql::reserve_sequence_values(store, sql::decode_record<sql::SequenceDefinition>(arguments.sequence),
+                                     arguments.max_count, arguments.branch));
+  }
+  if (program.header.lock_request.kind == ProgramKind::kEraseCounters) {
     for (const UsageKey& key : decode_arguments<std::vector<UsageKey>>(program))
       erase_obsolete_counters(run, key);
     return {};
   }
-  if (program.header.reservation.kind == ProgramKind::kFreeSpareExtents) {
+  if (program.header.lock_request.kind == ProgramKind::kFreeSpareExtents) {
     free_spare_extents(run, decode_arguments<StreamIndex>(program));
     return {};
   }
@@ -55,14 +64,24 @@ CommitRequest build_change_step_request(const ChangeStepArguments& arguments,
                                         const sql::ChangeStatus& status) {
   CommitRequest request{build_service_program(ProgramKind::kChangeStep, encode_value(arguments))};
   if (status.tree_stamp != 0) request.placement.add_row(status.tree_stamp, status.next_key);
-  request.placement.frees_space = arguments.action != sql::ChangeAction::kAdvance;
+  request.placement.frees_space =
+      arguments.action != sql::ChangeAction::kAdvance && arguments.action != sql::ChangeAction::kLoad;
   request.placement.is_background = true;
   return request;
 }
 
+CommitRequest build_sequence_request(const SequenceArguments& arguments) {
+  return {build_service_program(ProgramKind::kReserveSequence, encode_value(arguments))};
+}
+
 SharedBytes build_service_program(ProgramKind kind, Bytes arguments) {
-  finish_program({.reservation = {.kind = kind}}, {}, arguments);
+  finish_program({.lock_request = {.kind = kind}}, {}, arguments);
   return SharedBytes(std::move(arguments));
+}
+
+CommitRequest build_lock_request(const LockRequest& request, Bytes arguments) {
+  finish_program({.lock_request = request}, {}, arguments);
+  return {SharedBytes(std::move(arguments)), {}, {.needs_coordinator = true, .frees_space = true}};
 }
 
 bool execute_service_program(const DecodedProgram& program, const RunContext& run, Bytes& output) {
@@ -71,7 +90,7 @@ bool execute_service_program(const DecodedProgram& program, const RunContext& ru
       capture_statement_error([&] { result = compute_result(program, run); });
   Encoder(output).write_value(OutputHeader{error ? ProgramStatus::kAborted : ProgramStatus::kCompleted});
   output.append(error ? encode_value(make_statement_failure(*error)) : result);
-  return !error && program.header.reservation.kind != ProgramKind::kReadCatalog;
+  return !error && program.header.lock_request.kind != ProgramKind::kReadCatalog;
 }
 
 }  // namespace redoguard

@@ -4,8 +4,9 @@
 // OutputHeader and their encoded result.
 
 #include "query/program/program.h"
-#include "query/sql/pending_change.h"
-#include "query/sql/value_relocation.h"
+#include "query/sql/catalog/pending_change.h"
+#include "query/sql/catalog/sequence_state.h"
+#include "query/sql/table/value_relocation.h"
 
 namespace redoguard {
 
@@ -22,13 +23,25 @@ struct ChangeStepArguments {
   WallTime transaction_time{};
   ByteSpan time_zone = "UTC";
   uint32_t time_zone_checksum = 0;
+  uint8_t index_position = 0;  // These two are for kLoad; see sql::ScannedEntries.
+  ByteSpan entries;
 };
 
+// See sql::reserve_sequence_values.
+struct SequenceArguments {
+  ByteSpan sequence;  // From sql::encode_record.
+  uint64_t max_count = 1;
+  HistoryBranch branch;
+};
+
+[[nodiscard]] CommitRequest build_sequence_request(const SequenceArguments& arguments);
 // `status` is from the previous step, and lets this one run where the next rows are.
 [[nodiscard]] CommitRequest build_change_step_request(const ChangeStepArguments& arguments,
                                                       const sql::ChangeStatus& status = {});
 
 [[nodiscard]] SharedBytes build_service_program(ProgramKind kind, Bytes arguments);
+// For the kinds that change locks.
+[[nodiscard]] CommitRequest build_lock_request(const LockRequest& request, Bytes arguments = {});
 // Returns whether the run should commit.
 [[nodiscard]] bool execute_service_program(const DecodedProgram& program, const RunContext& run,
                                            Bytes& output);

@@ -27,7 +27,10 @@ std::shared_ptr<CachedStatement> StatementCache::get_statement(const LoggedState
     return found->second;
   auto cached = std::make_shared<CachedStatement>(CachedStatement{
       logged.statement, logged.plan, logged.parameter_types, encode_definition(logged), {}, logged.plan});
-  if (logged.plan != nullptr && sql::can_precompute(*logged.plan)) planner.add_table(*logged.plan);
+  if (logged.plan != nullptr && sql::can_precompute(*logged.plan)) {
+    planner_.add_table(*logged.plan);
+    ++table_version_;
+  }
   const size_t size = kEntryOverhead + cached->definition.size() * kPlanSizeFactor +
                       (logged.plan ? logged.plan->memory_size : 0);
   if (size > kMaxMemorySize) return cached;
@@ -38,6 +41,40 @@ std::shared_ptr<CachedStatement> StatementCache::get_statement(const LoggedState
   }
   memory_size_ += size;
   return statements_[key] = cached;
+}
+
+void StatementCache::plan_statement(CachedStatement& cached) {
+  const uint64_t version = table_version_;
+  if (cached.planned_version == version) return;
+  auto [plan, table_names] =
+      planner_.plan_statement(cached.statement->text, get_types(cached.parameter_types));
+  // The parameters, COPY data and result formats are encoded for the described plan.
+  if (plan != nullptr && cached.described_plan != nullptr &&
+      encode_plan_signature(*plan) != encode_plan_signature(*cached.described_plan))
+    plan.reset();
+  cached.planned_version = version;
+  cached.plan = std::move(plan);
+  cached.missing_table_names = cached.plan == nullptr ? std::move(table_names) : std::vector<std::string>();
+}
+
+void StatementCache::discard_plans(std::span<const std::shared_ptr<CachedStatement>> statements,
+                                   uint64_t table_version) {
+  if (table_version >= discard_version_) {
+    planner_ = {};
+    discard_version_ = ++table_version_;
+  }
+  for (const std::shared_ptr<CachedStatement>& cached : statements) {
+    // `planner_` cannot plan a call, and the writer checks the stamp of one separately.
+    const bool is_call = cached->plan != nullptr && cached->plan->has_call_arguments;
+    if (cached->planned_version <= table_version && !is_call) cached->plan.reset();
+  }
+}
+
+void StatementCache::add_catalog_rows(std::span<const Bytes> rows) {
+  for (const Bytes& row : rows) {
+    planner_.add_catalog_row(row);
+    ++table_version_;
+  }
 }
 
 std::unique_ptr<StatementCache::Workspace, StatementCache::WorkspaceRecycler>

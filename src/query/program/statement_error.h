@@ -4,7 +4,7 @@
 #include <array>
 #include <optional>
 
-#include "query/sql/sql_error.h"
+#include "query/sql/types/sql_error.h"
 #include "query/tree/tree_id.h"
 
 namespace redoguard::sql::sqlstate {
@@ -13,12 +13,7 @@ inline constexpr std::string_view kSnapshotTooOld = "72000";
 
 namespace redoguard {
 
-// Whether a change of rows or tables can cause or remove `error`. Other errors, such as a damaged page, an
-// exceeded limit or a cancellation, are not conflicts.
-[[nodiscard]] inline bool is_data_dependent(const sql::SqlError& error) {
-  static constexpr std::array<std::string_view, 6> kErrorClasses{"0A", "21", "22", "23", "2B", "42"};
-  return std::ranges::count(kErrorClasses, std::string_view(error.code).substr(0, 2)) > 0;
-}
+[[nodiscard]] inline bool is_data_dependent(const sql::SqlError& error) { return error.is_data_dependent(); }
 
 // Runs `function` and returns the statement error that it threw, so that the caller can wait while handling
 // it; a fiber must not wait inside a catch block.

@@ -1,18 +1,34 @@
 #include "query/program/statement_registry.h"
 
+#include <algorithm>
+
+#include "query/sql/planner/plan_body.h"
+#include "query/tree/tree_store.h"
+
 namespace redoguard {
 namespace {
 
 constexpr size_t kMaxRecentPlanCount = 16'384;
 
+// Whether `run` is incomplete and cannot read the catalog row of a table of `plan`.
+bool lacks_catalog_page(const sql::Plan& plan, const RunContext& run) {
+  return std::ranges::any_of(plan.body->tables, [&](const sql::PlanTable& used) {
+    return !TreeStore(run).find_value(kCatalogTree, used.table->name) && run.control.is_incomplete();
+  });
+}
+
 }  // namespace
 
 tl::expected<sql::PlanPointer, ProgramStatus> StatementRegistry::get_plan(const ProgramStatement& statement,
-                                                                          uint64_t catalog_stamp,
+                                                                          uint64_t catalog_version_id,
                                                                           const RunContext& run) {
   if (const auto found = recent_plans_.find(statement.id); found != recent_plans_.end()) {
     sql::PlanPointer plan = found->second.lock();
-    if (plan != nullptr && (!plan->reads_table || plan->catalog_stamp == catalog_stamp)) return plan;
+    if (plan != nullptr && (!plan->reads_table || plan->catalog_version_id == catalog_version_id))
+      return plan;
+    // Otherwise each transaction that waits for the page would parse its statements in vain.
+    if (plan != nullptr && lacks_catalog_page(*plan, run))
+      return tl::unexpected(ProgramStatus::kNeedsSession);
   }
   tl::expected<sql::PlanPointer, ProgramStatus> plan = plan_definition(statement, run);
   if (plan && statement.id != StatementId{} && !run.control.is_incomplete()) {

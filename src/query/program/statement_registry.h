@@ -1,6 +1,7 @@
 #pragma once
 
 #include "query/program/program.h"
+#include "query/sql/table/placement_stamps.h"
 
 namespace redoguard {
 
@@ -10,11 +11,13 @@ class StatementRegistry {
  public:
   explicit StatementRegistry(sql::PlanCache& plans) : plans_(plans) {}
 
-  // `catalog_stamp` is that of `run`. The errors are kUnknownStatement, and kNeedsSession for a signature
-  // that the plan does not have. Throws like sql::PlanCache::get_plan.
+  // `catalog_version_id` is that of `run`. The errors are kUnknownStatement, and kNeedsSession for a
+  // signature that the plan does not have or in an incomplete run. Throws like sql::PlanCache::get_plan.
   [[nodiscard]] tl::expected<sql::PlanPointer, ProgramStatus> get_plan(const ProgramStatement& statement,
-                                                                       uint64_t catalog_stamp,
+                                                                       uint64_t catalog_version_id,
                                                                        const RunContext& run);
+
+  sql::PlacementStamps placement_stamps;  // Of the tables that those statements have used.
 
  private:
   struct IdHash {

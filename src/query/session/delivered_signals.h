@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "query/sql/session_description.h"
+#include "query/sql/functions/session_description.h"
 
 namespace redoguard {
 
@@ -21,7 +21,7 @@ class DeliveredSignals {
     return true;
   }
 
-  void rewind_round() {
+  void restart_command_batch() {
     for (auto& [target, counts] : counts_) counts.remaining_skip_count = counts.delivery_count;
   }
 

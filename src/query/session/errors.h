@@ -1,7 +1,7 @@
 #pragma once
 
 #include "query/program/statement_error.h"
-#include "query/sql/sql_error.h"
+#include "query/sql/types/sql_error.h"
 
 namespace redoguard::sql::sqlstate {
 inline constexpr std::string_view kTransactionResolutionUnknown = "08007";
@@ -16,7 +16,6 @@ inline constexpr std::string_view kInvalidCursorName = "34000";
 inline constexpr std::string_view kInvalidSavepoint = "3B001";
 inline constexpr std::string_view kInvalidCatalogName = "3D000";
 inline constexpr std::string_view kSerializationFailure = "40001";
-inline constexpr std::string_view kInsufficientPrivilege = "42501";
 inline constexpr std::string_view kDuplicateCursor = "42P03";
 inline constexpr std::string_view kDuplicatePreparedStatement = "42P05";
 inline constexpr std::string_view kTooManyConnections = "53300";
@@ -33,6 +32,20 @@ namespace sqlstate = sql::sqlstate;
 [[nodiscard]] inline sql::SqlError make_serialization_failure() {
   return {sqlstate::kSerializationFailure, "could not serialize access due to a concurrent transaction",
           "A result that this transaction has read has changed. It was not committed and can be retried."};
+}
+
+[[nodiscard]] inline sql::SqlError make_lock_loss_error() {
+  return {sqlstate::kSerializationFailure,
+          "could not serialize access because the transaction has lost its row locks",
+          "The cause is a deadlock, row_lock_idle_timeout, or a change or outage of the instances. The "
+          "transaction was not committed and can be retried."};
+}
+
+inline constexpr std::string_view kLockTimeoutReason = "canceling statement due to lock timeout";
+
+// `reason` is the output of CommitOutcome::kCancelled.
+[[nodiscard]] inline sql::SqlError make_cancellation_error(const std::string& reason) {
+  return {reason == kLockTimeoutReason ? sqlstate::kLockNotAvailable : sqlstate::kQueryCanceled, reason};
 }
 
 // Ends the session with a FATAL response.

@@ -4,13 +4,11 @@
 
 #include "query/program/service_program.h"
 #include "query/session/errors.h"
+#include "query/session/index_loader.h"
 
 namespace redoguard {
 namespace {
 
-constexpr Duration kRetryInterval = 100ms;
-// Hours of work should outlast the restart of an instance or of a standby.
-constexpr Duration kMaxRefusalDuration = 60s;
 // Far below CollectorSettings::pending_change_timeout.
 constexpr Duration kKeepaliveInterval = 2s;
 // The next attempt is one large transaction, for which a TRUNCATE must wait.
@@ -30,6 +28,28 @@ uint64_t get_change_id(const CommitResult& result) {
   return read_statement_result(decoder).row_count;
 }
 
+CommitResult submit_abort(Engine& engine, uint64_t change_id) {
+  return await_callback<CommitResult>(
+      [&](auto callback) {
+        engine.submit_commit(build_change_step_request({change_id, sql::ChangeAction::kAbort}),
+                             std::move(callback));
+      },
+      [] { return kNoDeadline; });
+}
+
+// Repeats the abort until commits resume, without delaying the session. If this instance or its role is
+// lost, the collector aborts the change instead.
+void start_background_abort(const SessionContext& context, uint64_t change_id) {
+  Fiber::get_current().get_scheduler().post_fiber(
+      [&engine = context.environment.engine, generation = context.identity.access.generation, change_id] {
+        while (engine.get_access().generation == generation &&
+               is_retryable_change_step(submit_abort(engine, change_id))) {
+          const TimePoint retry_time = TimePoint::clock::now() + kChangeStepRetryInterval;
+          while (TimePoint::clock::now() < retry_time) Fiber::get_current().wait_for_wake(retry_time);
+        }
+      });
+}
+
 class OnlineSchemaChange {
  public:
   OnlineSchemaChange(SessionContext& context, ProgramSubmitter& submitter)
@@ -37,7 +57,8 @@ class OnlineSchemaChange {
 
   CommitResult start_change(ProgramBuilder& builder, WallTime transaction_time) {
     while (true) {
-      CommitResult result = submitter_.submit_commit(builder, transaction_time);
+      CommitResult result =
+          submitter_.submit_commit(builder, transaction_time, context_.variables.get_values().lock_timeout);
       if (!is_blocked_by_other_change(result)) return result;
       wait_before_retry();
     }
@@ -45,7 +66,7 @@ class OnlineSchemaChange {
 
   // Returns the result of the step that has completed the change, or why none has; nullopt if another
   // transaction has aborted the change.
-  std::optional<CommitResult> complete_change(ChangeStepArguments step) {
+  std::optional<CommitResult> complete_change(const ChangeStepArguments& step) {
     CommitResult result;
     std::exception_ptr termination;
     try {
@@ -54,14 +75,9 @@ class OnlineSchemaChange {
       termination = std::current_exception();
     }
     if (status_.state == sql::ChangeState::kCompleted) return result;
-    // The abort must run although the statement is cancelled or the session ends. If it fails, the collector
-    // repeats it.
-    step.action = sql::ChangeAction::kAbort;
-    const auto abort_result = await_callback<CommitResult>(
-        [&](auto callback) {
-          context_.environment.engine.submit_commit(build_change_step_request(step), std::move(callback));
-        },
-        [] { return kNoDeadline; });
+    // The abort must run although the statement is cancelled or the session ends.
+    const CommitResult abort_result = submit_abort(context_.environment.engine, step.change_id);
+    if (is_retryable_change_step(abort_result)) start_background_abort(context_, step.change_id);
     if (termination) std::rethrow_exception(termination);
     const bool is_aborted = abort_result.outcome == CommitOutcome::kCommitted && abort_result.scn != Scn{};
     if (may_be_completed_ && !is_aborted)
@@ -80,7 +96,11 @@ class OnlineSchemaChange {
             encode_value(OutputHeader{ProgramStatus::kStatementFailed}) + encode_value(failure)};
   }
 
-  CommitResult run_steps(const ChangeStepArguments& step) {
+  CommitResult run_steps(ChangeStepArguments step) {
+    IndexLoadResult load =
+        load_pending_indexes(context_, step, [&] { return send_keepalive(step.change_id); });
+    if (load.failure) return std::move(*load.failure);
+    if (load.is_loaded) step.action = sql::ChangeAction::kComplete;
     for (TimePoint progress_time = TimePoint::clock::now();;) {
       context_.check_user();
       if (const char* reason = context_.find_cancellation_reason())
@@ -94,9 +114,8 @@ class OnlineSchemaChange {
         continue;
       }
       may_be_completed_ |= result.outcome == CommitOutcome::kUnknown;
-      if ((result.outcome != CommitOutcome::kUnknown && result.outcome != CommitOutcome::kUnavailable) ||
-          result.output.starts_with(kExecutorFailureReason) || !context_.refresh_access() ||
-          TimePoint::clock::now() - progress_time > kMaxRefusalDuration) {
+      if (!is_retryable_change_step(result) || !context_.refresh_access() ||
+          TimePoint::clock::now() - progress_time > kMaxChangeStepRefusalDuration) {
         return result;
       }
       wait_before_retry();
@@ -115,7 +134,7 @@ class OnlineSchemaChange {
 
   void wait_before_retry() const {
     Fiber::get_current().wait_for_wake(
-        std::min(TimePoint::clock::now() + kRetryInterval, context_.get_deadline()));
+        std::min(TimePoint::clock::now() + kChangeStepRetryInterval, context_.get_deadline()));
   }
 
   SessionContext& context_;
@@ -144,8 +163,11 @@ CommitResult run_online_schema_change(SessionContext& context, ProgramSubmitter&
   // DROP TABLE and TRUNCATE abort a change. It leaves no trace, so the statement can run again after them.
   for (uint32_t attempt_count = 0;; ++attempt_count) {
     logged.allows_pending_change = attempt_count < kMaxOnlineAttemptCount;
+    logged.random_seed = sql::generate_random_seed();
     OnlineSchemaChange change(context, submitter);
     CommitResult start_result = change.start_change(builder, transaction_time);
+    if (start_result.outcome == CommitOutcome::kUnknown)
+      start_background_abort(context, derive_change_id(logged.random_seed));
     const uint64_t change_id = get_change_id(start_result);
     if (change_id == 0) return start_result;
     std::optional<CommitResult> result =

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "query/program/backend_messages.h"
 #include "query/session/snapshot_execution.h"
 #include "query/session/undoable_map.h"
 
@@ -16,6 +17,27 @@ struct PreparedStatement {
   bool is_replaceable = false;  // The client may consider it absent, so a Parse of its name is no error.
   bool needs_planning = false;  // No program has confirmed `plan`, and the client has not seen it.
   std::shared_ptr<SessionMemory::Reservation> memory;
+};
+
+// The result of a cursor WITH HOLD.
+struct HeldRows {
+  HeldRows(SessionMemory& session_memory, TimePoint start_time)
+      : memory(session_memory), transaction_start_time(start_time) {}
+
+  // Returns whether fewer than `row_count` rows were left.
+  bool take_rows(uint64_t row_count, absl::FunctionRef<void(ByteSpan)> consume_row) {
+    for (; row_count > 0 && offset < messages.size(); --row_count) {
+      const ByteSpan rest = ByteSpan(messages).substr(offset);
+      offset += get_message_size(rest);
+      consume_row(rest.substr(0, get_message_size(rest)));
+    }
+    return row_count > 0;
+  }
+
+  Bytes messages;
+  size_t offset = 0;
+  SessionMemory::Reservation memory;
+  TimePoint transaction_start_time;  // Identifies the transaction whose rollback closes the cursor.
 };
 
 struct Portal {
@@ -35,6 +57,11 @@ struct Portal {
   std::shared_ptr<PreparedStatement> prepared;
   ParameterRange parameters;
   Bytes result_formats;
+  // The responses to its Bind and to directly following Describe messages, in the output of
+  // `bind_flush_count`.
+  uint64_t bind_flush_count = 0;
+  size_t bind_output_begin = 0;
+  size_t bind_output_end = 0;
   // The deferral in which the portal was executed. Rewinding ends that deferral and so undoes the execution.
   uint64_t deferral_id = 0;
   uint64_t last_savepoint_number = 0;  // At Bind.
@@ -45,6 +72,10 @@ struct Portal {
   bool is_finished = false;
   bool has_failed = false;
   std::unique_ptr<SnapshotExecution> suspended_execution;
+  bool is_cursor = false;
+  bool is_binary = false;  // DECLARE BINARY.
+  uint64_t position = 0;   // The rows that FETCH and MOVE have passed.
+  std::unique_ptr<HeldRows> held_rows;
 };
 
 }  // namespace redoguard

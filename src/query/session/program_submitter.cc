@@ -3,9 +3,8 @@
 #include <algorithm>
 
 #include "common/base/busy_poller.h"
-#include "query/program/previewed_rows.h"
+#include "query/program/accessed_rows.h"
 #include "query/program/program_submission.h"
-#include "query/program/recording_page_access.h"
 #include "query/program/service_program.h"
 #include "query/session/errors.h"
 #include "query/session/transaction_snapshot.h"
@@ -13,13 +12,8 @@
 namespace redoguard {
 namespace {
 
-// A reservation lasts this many times as long as the previous attempt. A commit or rollback ends it earlier.
-constexpr int kDurationFactor = 4;
-constexpr Duration kMinReservationDuration = 100ms;
-// A client that keeps failing in spite of its reservations starts again as the youngest transaction.
-constexpr uint32_t kMaxConflictCount = 32;
-// After this wait a commit ignores reservations.
-constexpr Duration kMaxCommitDelay = 5s;
+// After this wait a program neither takes nor respects reservations.
+constexpr Duration kMaxReservationWait = 5s;
 // Limits the load of the waiters while the writer answers them early, as it does when it shuts down.
 constexpr Duration kMinResubmissionInterval = 10ms;
 
@@ -44,31 +38,32 @@ std::optional<Bytes> finish_lookup(SessionContext& context, const ProgramBuilder
   std::optional<Bytes> output;
   // A statement that waited would keep its workspace, and each lookup would need another one.
   if (!capture_statement_error([&] { values.prefetch_values(row.references); })) {
-    output = preview_on_rows(std::move(row.rows), builder, builder.get_statement_count() - 1,
-                             transaction_time, context.environment.statement_cache, &access);
+    output = run_on_accessed_rows(std::move(row.rows), builder, builder.get_statement_count() - 1,
+                                  transaction_time, context.environment.statement_cache, &access);
   }
   context.check_for_cancellation();
   return output;
 }
 
+// For a program without statements. Returns false if the transaction has lost its locks, and throws after any
+// other failure.
+bool check_lock_result(const CommitResult& result) {
+  if (has_status(result, ProgramStatus::kAborted)) {
+    auto failure = decode_service_output<StatementFailure>(result.output);
+    throw sql::SqlError(failure.code, failure.message, std::move(failure.detail));
+  }
+  if (has_output(result)) return has_status(result, ProgramStatus::kCompleted);
+  if (result.outcome == CommitOutcome::kUnknown || result.output.starts_with(kExecutorFailureReason))
+    return false;
+  if (result.outcome == CommitOutcome::kCancelled) throw make_cancellation_error(result.output);
+  const std::string_view code = result.outcome == CommitOutcome::kNotPrimary ? sqlstate::kReadOnlyTransaction
+                                : result.outcome == CommitOutcome::kDamaged  ? sqlstate::kDataCorrupted
+                                : result.outcome == CommitOutcome::kTooLarge ? sqlstate::kProgramLimitExceeded
+                                                                             : sqlstate::kCannotConnectNow;
+  sql::throw_error(code, "row locks are unavailable: {}", result.output);
+}
+
 }  // namespace
-
-bool ProgramSubmitter::should_reserve_rows(const sql::Statement& statement) const {
-  return statement.locks_rows || std::ranges::any_of(conflicting_statements_, [&](const auto& conflicting) {
-           return conflicting->text == statement.text;
-         });
-}
-
-ReservationRequest ProgramSubmitter::make_request(ProgramKind kind, WallTime transaction_time) {
-  if (owner_id_ == 0) owner_id_ = context_.environment.random() | 1;
-  return {.kind = kind,
-          .has_reservations = has_reservations_,
-          .is_retry = conflict_count_ > 0,
-          .owner_id = owner_id_,
-          .priority = conflict_count_ > 0 ? first_attempt_time_ : transaction_time,
-          .duration = std::clamp(kDurationFactor * attempt_duration_, kMinReservationDuration,
-                                 kMaxReservationDuration)};
-}
 
 CommitResult ProgramSubmitter::submit_request(CommitRequest request,
                                               const std::function<TimePoint()>& on_wait) {
@@ -82,7 +77,9 @@ CommitResult ProgramSubmitter::submit_request(CommitRequest request,
       [&] {
         if (reason != nullptr) return kNoDeadline;
         reason = context_.find_cancellation_reason();
-        if (reason == nullptr) return std::min(context_.get_deadline(), on_wait ? on_wait() : kNoDeadline);
+        if (reason == nullptr)
+          return std::min(
+              {context_.get_deadline(), lock_owner_.renew_locks(), on_wait ? on_wait() : kNoDeadline});
         std::exchange(stop_source_, {}).request_stop();
         return kNoDeadline;
       });
@@ -91,70 +88,90 @@ CommitResult ProgramSubmitter::submit_request(CommitRequest request,
   return result;
 }
 
-CommitResult ProgramSubmitter::submit_commit(ProgramBuilder& builder, WallTime transaction_time,
-                                             ResultMode result_mode) {
-  ReservationRequest request = make_request(ProgramKind::kCommit, transaction_time);
-  request.result_mode = result_mode;
+template <typename BuildRequest, typename NeedsRepetition>
+CommitResult ProgramSubmitter::submit_until_granted(LockRequest request, Duration lock_timeout,
+                                                    const BuildRequest& build_request,
+                                                    const NeedsRepetition& needs_repetition) {
   const TimePoint start_time = TimePoint::clock::now();
-  ProgramSubmission submission(context_.environment.statement_cache, builder, transaction_time,
-                               context_.environment.settings.origin);
-  BusyPoller::record_commit_activity();
   for (TimePoint submission_time = start_time;; submission_time = TimePoint::clock::now()) {
-    request.ignores_reservations = submission_time - start_time > kMaxCommitDelay;
+    const Duration wait_duration = submission_time - start_time;
+    if (lock_timeout != 0s)
+      request.wait_timeout = std::clamp<Duration>(lock_timeout - wait_duration, 0s, kMaxLockWait);
+    // A reservation must not cause 55P03, so a last request ignores them.
+    request.ignores_reservations = wait_duration > kMaxReservationWait || request.wait_timeout == 0s;
     CommitRequest commit_request;
     if (const std::optional<sql::SqlError> cancellation = capture_statement_error([&] {
-          commit_request = submission.build_request(request, [this] { context_.yield_to_other_sessions(); });
+          commit_request = build_request(request);
           context_.check_for_cancellation();
         })) {
       return {CommitOutcome::kCancelled, {}, cancellation->what()};
     }
     CommitResult result = submit_request(std::move(commit_request));
-    if (submission.handle_result(result)) continue;
+    if (needs_repetition(result)) continue;
     if (!has_status(result, ProgramStatus::kQueued)) {
-      if (has_output(result)) has_reservations_ = false;
-      if (result.outcome == CommitOutcome::kCommitted) has_new_conflict_ = false;
+      lock_owner_.record_result(request, result);
       return result;
     }
+    lock_owner_.start_renewals();
+    request.needs_coordinator = true;
+    if (request.wait_timeout == 0s) return {CommitOutcome::kCancelled, {}, Bytes(kLockTimeoutReason)};
     wait_before_resubmission(submission_time);
   }
 }
 
-std::optional<Bytes> ProgramSubmitter::submit_preview(ProgramBuilder& builder, WallTime transaction_time,
-                                                      const std::vector<PageId>& leaves) {
-  has_reservations_ = true;
-  ReservationRequest request = make_request(ProgramKind::kPreview, transaction_time);
-  request.leaves = leaves;
+CommitResult ProgramSubmitter::submit_commit(ProgramBuilder& builder, WallTime transaction_time,
+                                             Duration lock_timeout, ResultMode result_mode,
+                                             bool enables_calls) {
+  LockRequest request = lock_owner_.make_request(ProgramKind::kCommit, transaction_time);
+  request.result_mode = result_mode;
   ProgramSubmission submission(context_.environment.statement_cache, builder, transaction_time,
-                               context_.environment.settings.origin);
-  while (true) {
-    const TimePoint submission_time = TimePoint::clock::now();
-    CommitRequest preview_request =
-        submission.build_request(request, [this] { context_.yield_to_other_sessions(); });
+                               context_.environment.settings.origin, &context_.sequences);
+  if (enables_calls) submission.enable_calls(context_.sequences);
+  BusyPoller::record_commit_activity();
+  const auto build_request = [&](const LockRequest& current_request) {
+    return submission.build_request(current_request, [this] { context_.yield_to_other_sessions(); });
+  };
+  return submit_until_granted(std::move(request), lock_timeout, build_request,
+                              std::bind_front(&ProgramSubmission::handle_result, &submission));
+}
+
+std::optional<Bytes> ProgramSubmitter::submit_locking_read(ProgramBuilder& builder, WallTime transaction_time,
+                                                           Duration lock_timeout,
+                                                           std::span<const PageId> leaves) {
+  lock_owner_.start_renewals();
+  LockRequest request = lock_owner_.make_request(ProgramKind::kLockingRead, transaction_time);
+  request.leaves.assign(leaves.begin(), leaves.end());
+  ProgramSubmission submission(context_.environment.statement_cache, builder, transaction_time,
+                               context_.environment.settings.origin, &context_.sequences);
+  const auto build_request = [&](const LockRequest& current_request) {
+    CommitRequest commit_request =
+        submission.build_request(current_request, [this] { context_.yield_to_other_sessions(); });
     builder.restore_parameters();
-    context_.check_for_cancellation();
-    CommitResult result = submit_request(std::move(preview_request));
-    context_.check_user();
-    if (result.outcome == CommitOutcome::kCancelled)
-      throw sql::SqlError(sqlstate::kQueryCanceled, result.output);
-    if (submission.handle_result(result)) continue;
-    if (!has_status(result, ProgramStatus::kQueued)) {
-      if (reservation_time_ == WallTime{}) reservation_time_ = get_wall_time();
-      if (!has_status(result, ProgramStatus::kCompleted)) return std::nullopt;
-      return std::move(result.output);
-    }
-    wait_before_resubmission(submission_time);
+    return commit_request;
+  };
+  CommitResult result = submit_until_granted(std::move(request), lock_timeout, build_request,
+                                             std::bind_front(&ProgramSubmission::handle_result, &submission));
+  context_.check_user();
+  if (result.outcome == CommitOutcome::kCancelled) throw make_cancellation_error(result.output);
+  if (!has_output(result)) return std::nullopt;
+  if (has_status(result, ProgramStatus::kCompleted)) {
+    SavepointRange new_locks;
+    Decoder(ByteSpan(result.output).substr(result.output.size() - sizeof(new_locks))).read_value(new_locks);
+    lock_owner_.record_locks(new_locks);
   }
+  return std::move(result.output);
 }
 
-std::optional<Bytes> ProgramSubmitter::submit_short_read(ProgramBuilder& builder, WallTime transaction_time) {
+std::optional<Bytes> ProgramSubmitter::submit_point_lookup(ProgramBuilder& builder,
+                                                           WallTime transaction_time) {
   ProgramSubmission submission(context_.environment.statement_cache, builder, transaction_time,
-                               context_.environment.settings.origin);
+                               context_.environment.settings.origin, &context_.sequences);
   CommitResult result;
   do {
     CommitRequest request =
         submission.build_request({.kind = ProgramKind::kLookup, .ignores_reservations = true},
                                  [this] { context_.yield_to_other_sessions(); });
-    request.placement.is_short_read = true;
+    request.placement.is_point_lookup = true;
     builder.restore_parameters();
     result = submit_request(std::move(request));
     if (result.outcome == CommitOutcome::kCancelled)
@@ -168,58 +185,56 @@ std::optional<Bytes> ProgramSubmitter::submit_short_read(ProgramBuilder& builder
 }
 
 bool ProgramSubmitter::reserve_leaves(WallTime transaction_time) {
-  if (conflict_count_ < kConflictCountForLeafReservation || conflicting_leaves_.empty() ||
-      has_reservations_) {
-    return false;
-  }
+  const std::span<const PageId> leaves = lock_owner_.get_unreserved_leaves();
+  if (leaves.empty()) return false;
   ProgramBuilder empty_program(0);
-  return submit_preview(empty_program, transaction_time, conflicting_leaves_).has_value();
+  return submit_locking_read(empty_program, transaction_time, context_.variables.get_values().lock_timeout,
+                             leaves)
+      .has_value();
 }
 
-void ProgramSubmitter::record_conflict(WallTime transaction_time,
-                                       std::shared_ptr<const sql::Statement> statement,
-                                       std::span<const PageId> leaves) {
-  if (conflict_count_ % kMaxConflictCount == 0) {
-    conflict_count_ = 0;
-    first_attempt_time_ = transaction_time;
-    conflicting_statements_.clear();
-    conflicting_leaves_.clear();
-  }
-  ++conflict_count_;
-  attempt_duration_ = get_wall_time() - transaction_time;
-  if (statement && !should_reserve_rows(*statement)) conflicting_statements_.push_back(std::move(statement));
-  for (const PageId leaf : leaves) {
-    if (conflicting_leaves_.size() < RecordingPageAccess::kMaxKeyCount &&
-        std::ranges::count(conflicting_leaves_, leaf) == 0) {
-      conflicting_leaves_.push_back(leaf);
-    }
-  }
-  has_new_conflict_ = true;
+CommitResult ProgramSubmitter::submit_lock_request(const LockRequest& request, const Bytes& arguments) {
+  return submit_until_granted(
+      request, context_.variables.get_values().lock_timeout,
+      [&](const LockRequest& current_request) { return build_lock_request(current_request, arguments); },
+      [](const CommitResult& /*result*/) { return false; });
 }
 
-void ProgramSubmitter::release_reservations() {
-  if (!has_reservations_) return;
-  // A commit without statements.
-  context_.environment.engine.submit_commit(
-      {ProgramBuilder(0).build_program({}, 0, make_request(ProgramKind::kCommit, {})),
-       {},
-       {.has_reservations = true}},
-      [](const CommitResult&) {});
-  has_reservations_ = false;
+std::optional<Bytes> ProgramSubmitter::lock_rows(const LockRowsArguments& arguments,
+                                                 WallTime transaction_time) {
+  lock_owner_.start_renewals();
+  const CommitResult result = submit_lock_request(
+      lock_owner_.make_request(ProgramKind::kLockRows, transaction_time), encode_value(arguments));
+  context_.check_access();
+  if (!check_lock_result(result)) return std::nullopt;
+  lock_owner_.record_locks({arguments.savepoint_number, arguments.savepoint_number});
+  return decode_service_output<Bytes>(result.output);
 }
 
-void ProgramSubmitter::end_transaction(bool is_explicit) {
-  release_reservations();
-  owner_id_ = 0;
-  if (reservation_time_ != WallTime{})
-    attempt_duration_ = get_wall_time() - std::exchange(reservation_time_, {});
-  // A driver's own statements between two attempts do not end the series.
-  if (!std::exchange(has_new_conflict_, false) && is_explicit) forget_conflicts();
+bool ProgramSubmitter::wait_for_rows(const LockRowsArguments& arguments, WallTime transaction_time) {
+  lock_owner_.start_renewals();
+  const Bytes encoded_arguments = encode_value(arguments);
+  LockRequest request = lock_owner_.make_request(ProgramKind::kLockRows, transaction_time);
+  request.ignores_reservations = true;
+  request.wait_timeout = 0s;
+  if (!has_status(submit_request(build_lock_request(request, encoded_arguments)), ProgramStatus::kQueued))
+    return false;
+  request.wait_timeout = kMaxLockWait;
+  const CommitResult result = submit_lock_request(request, encoded_arguments);
+  context_.check_access();
+  std::ignore = check_lock_result(result);
+  return true;
 }
 
-void ProgramSubmitter::forget_conflicts() {
-  conflict_count_ = 0;
-  conflicting_statements_.clear();
+bool ProgramSubmitter::confirm_locks(ProgramKind kind) {
+  const CommitResult result = submit_lock_request(lock_owner_.make_request(kind), {});
+  context_.check_access();
+  return check_lock_result(result);
+}
+
+void ProgramSubmitter::release_savepoint_locks(uint64_t savepoint_number) {
+  if (lock_owner_.forget_locks(savepoint_number))
+    submit_lock_request(lock_owner_.make_request(ProgramKind::kReleaseLocks), encode_value(savepoint_number));
 }
 
 }  // namespace redoguard

@@ -1,69 +1,61 @@
 #pragma once
 
+#include "query/program/lock_rows_program.h"
 #include "query/program/program_builder.h"
-#include "query/session/session_context.h"
+#include "query/session/lock_owner.h"
 
 namespace redoguard {
 
-// Submits the programs of one session, and decides what its transactions reserve. After a serialization
-// failure the next attempt keeps the age of the first one, and reserves the rows of the statements that
-// failed.
+// Submits the programs of one session, and repeats those that wait for a lock. A `lock_timeout` of 0 is no
+// limit.
 class ProgramSubmitter {
  public:
-  // After this many consecutive failures, the first statement also reserves the leaves on which they
-  // occurred. That covers the transactions that cannot be previewed.
-  static constexpr uint32_t kConflictCountForLeafReservation = 2;
-  static constexpr Duration kMaxReservationDuration = 2s;
+  ProgramSubmitter(SessionContext& context, LockOwner& lock_owner)
+      : context_(context), lock_owner_(lock_owner) {}
 
-  explicit ProgramSubmitter(SessionContext& context) : context_(context) {}
-  ProgramSubmitter(const ProgramSubmitter&) = delete;
-  ProgramSubmitter& operator=(const ProgramSubmitter&) = delete;
-  ~ProgramSubmitter() { release_reservations(); }
-
-  [[nodiscard]] bool should_reserve_rows(const sql::Statement& statement) const;
-
-  // Waits for the outcome, which is never ProgramStatus::kQueued. The output of kCancelled is the message for
-  // the client.
+  // Waits for the outcome, which is never ProgramStatus::kQueued. The output of kCancelled is the reason for
+  // make_cancellation_error. See ProgramSubmission::enable_calls for `enables_calls`.
   [[nodiscard]] CommitResult submit_commit(ProgramBuilder& builder, WallTime transaction_time,
-                                           ResultMode result_mode = ResultMode::kMessages);
-  // Returns the output, or nullopt unless its status is kCompleted. `builder` keeps its parameters. Throws
-  // 57014 if it is cancelled while waiting.
-  [[nodiscard]] std::optional<Bytes> submit_preview(ProgramBuilder& builder, WallTime transaction_time,
-                                                    const std::vector<PageId>& leaves = {});
-  // Runs a transaction that only reads. Returns and throws like submit_preview.
-  [[nodiscard]] std::optional<Bytes> submit_short_read(ProgramBuilder& builder, WallTime transaction_time);
+                                           Duration lock_timeout,
+                                           ResultMode result_mode = ResultMode::kMessages,
+                                           bool enables_calls = false);
+  // Returns the output, or nullopt if it was refused. `builder` keeps its parameters. Throws 57014 or 55P03
+  // if its wait is cancelled.
+  [[nodiscard]] std::optional<Bytes> submit_locking_read(ProgramBuilder& builder, WallTime transaction_time,
+                                                         Duration lock_timeout,
+                                                         std::span<const PageId> leaves = {});
+  // Runs a transaction that only reads. Returns the output, or nullopt unless its status is kCompleted.
+  // Throws 57014.
+  [[nodiscard]] std::optional<Bytes> submit_point_lookup(ProgramBuilder& builder, WallTime transaction_time);
   // Cancels the request if the statement is cancelled, and still waits: its record may already exist.
   // `on_wait` runs before each wait, and returns when it must run again.
   [[nodiscard]] CommitResult submit_request(CommitRequest request,
                                             const std::function<TimePoint()>& on_wait = {});
-  // Returns true if it has reserved leaves. Throws like submit_preview.
+  // Returns true if it has reserved leaves. Throws like submit_locking_read.
   bool reserve_leaves(WallTime transaction_time);
-
-  // Called before end_transaction for a transaction that failed validation. `statement` may be nullptr.
-  void record_conflict(WallTime transaction_time, std::shared_ptr<const sql::Statement> statement,
-                       std::span<const PageId> leaves);
-  void end_transaction(bool is_explicit);
-  void forget_conflicts();
+  // Returns their digest_rows on the current pages, or nullopt if the transaction has lost its locks. Throws
+  // sql::SqlError.
+  [[nodiscard]] std::optional<Bytes> lock_rows(const LockRowsArguments& arguments, WallTime transaction_time);
+  // Returns false at once if no other transaction has these locks, or if that is unknown. Otherwise it waits
+  // for them and returns true. Throws sql::SqlError.
+  [[nodiscard]] bool wait_for_rows(const LockRowsArguments& arguments, WallTime transaction_time);
+  // Returns whether the transaction still had its locks. `kind` is kRenewLocks, or kCommit to release them.
+  // Throws sql::SqlError.
+  [[nodiscard]] bool confirm_locks(ProgramKind kind);
+  // For ROLLBACK TO. After a failure the locks remain until the transaction ends.
+  void release_savepoint_locks(uint64_t savepoint_number);
 
  private:
-  [[nodiscard]] ReservationRequest make_request(ProgramKind kind, WallTime transaction_time);
-  void release_reservations();
+  // Repeats the request while it is queued, or `needs_repetition` returns true.
+  template <typename BuildRequest, typename NeedsRepetition>
+  CommitResult submit_until_granted(LockRequest request, Duration lock_timeout,
+                                    const BuildRequest& build_request,
+                                    const NeedsRepetition& needs_repetition);
+  CommitResult submit_lock_request(const LockRequest& request, const Bytes& arguments);
 
   SessionContext& context_;
+  LockOwner& lock_owner_;
   std::stop_source stop_source_;
-  Duration attempt_duration_{};  // Of the last transaction that failed or had reservations.
-
-  // Of the current transaction.
-  uint64_t owner_id_ = 0;          // 0 until it submits a program.
-  bool has_reservations_ = false;  // Also if they are only requested.
-  WallTime reservation_time_{};    // When its first preview was answered.
-  bool has_new_conflict_ = false;
-
-  // Of the consecutive failures.
-  uint32_t conflict_count_ = 0;
-  WallTime first_attempt_time_{};
-  std::vector<std::shared_ptr<const sql::Statement>> conflicting_statements_;
-  std::vector<PageId> conflicting_leaves_;
 };
 
 }  // namespace redoguard

@@ -3,16 +3,22 @@
 #include <algorithm>
 
 #include "common/base/reused_buffer.h"
-#include "query/session/session_commands.h"
+#include "query/sql/types/column_codec.h"
 
 namespace redoguard {
 namespace {
 
 using sql::StatementKind;
 
+constexpr size_t kMaxUncompressedOperandSize = 64 * kKibibyte;
+
 // The data of COPY travels outside the program's input and output.
 bool is_copy(const sql::Statement& statement) {
   return statement.kind == StatementKind::kCopyFrom || statement.kind == StatementKind::kCopyTo;
+}
+
+bool is_row_command(const sql::Statement& statement) {
+  return statement.kind == StatementKind::kShow || statement.kind == StatementKind::kFetch;
 }
 
 bool has_row_description(const sql::Plan& plan) {
@@ -22,6 +28,16 @@ bool has_row_description(const sql::Plan& plan) {
 // Whether the error says nothing about the content of pages.
 bool is_independent_of_pages(const sql::SqlError& error) {
   return error.code == sqlstate::kQueryCanceled || error.code == sqlstate::kCannotConnectNow;
+}
+
+[[noreturn]] void throw_unrunnable_portal(std::string_view name) {
+  sql::throw_error(sqlstate::kObjectNotInPrerequisiteState, R"(portal "{}" cannot be run)", name);
+}
+
+void report_truncated_identifiers(const sql::Statement& statement, SessionContext& context) {
+  if (statement.truncation_notices.empty() || !context.are_notices_enabled()) return;
+  for (const std::string& message : statement.truncation_notices)
+    append_report(Severity::kNotice, sql::SqlError(sqlstate::kNameTooLong, message), context.output);
 }
 
 }  // namespace
@@ -38,7 +54,11 @@ bool Session::report_error(sql::SqlError error) {
   }
   // A deferred statement may fail first, and a cached plan may be the cause.
   if (coordinator_.is_rewind_pending() || !coordinator_.stop_deferring_and_hold_output()) return false;
-  if (context_.has_discarded_rows && !coordinator_.stop_deferring()) return false;
+  if (error.code == sqlstate::kSerializationFailure && coordinator_.retry_transaction()) return false;
+  if (context_.has_discarded_rows) {
+    coordinator_.repeat_failed_round(error);
+    return false;
+  }
   context_.output.resize(context_.completed_output_size);
   if (!is_independent_of_pages(error)) {
     std::optional<sql::SqlError> read_error =
@@ -98,6 +118,18 @@ sql::PlanPointer Session::plan_for_description(const std::shared_ptr<const sql::
   return plan;
 }
 
+// Treating a statement as a write is always safe, so a recent plan suffices to decide that.
+std::shared_ptr<const sql::Statement> Session::apply_call_effect(
+    const std::shared_ptr<const sql::Statement>& statement, ByteSpan parameter_types) {
+  if (!statement->may_call_function) return statement;
+  sql::PlanPointer plan =
+      context_.environment.plans.find_recent_plan(statement->text, get_types(parameter_types));
+  const bool is_recent_write =
+      plan != nullptr && plan->call_effect == sql::CallEffect::kWrites && !transaction_.state.is_read_only;
+  if (!is_recent_write) plan = plan_on_snapshot(statement, parameter_types);
+  return context_.environment.parser.apply_call_effect(statement, plan->call_effect);
+}
+
 std::vector<sql::ParsedStatement> Session::parse_query(std::string_view query) {
   context_.start_statement_timer();
   std::vector<sql::ParsedStatement> statements = context_.environment.parser.parse_simple_query(query);
@@ -112,31 +144,41 @@ std::vector<sql::ParsedStatement> Session::parse_query(std::string_view query) {
 void Session::execute_query_statement(const sql::ParsedStatement& parsed, bool is_last) {
   const sql::Statement& statement = *parsed.statement;
   context_.activity.record_statement(parsed.statement);
+  report_truncated_identifiers(statement, context_);
   transaction_.check_not_failed(&statement);
   transaction_.ensure_started();
   context_.start_statement_timer();
   if (sql::is_planned(statement.kind)) {
-    run_query_statement(parsed, is_last);
+    const std::string& prefix = context_.variables.get_values().search_path_prefix;
+    if (prefix.empty() && !statement.may_call_function) {
+      run_query_statement(parsed, is_last);
+    } else {
+      const auto qualified = context_.environment.parser.apply_search_path(parsed.statement, prefix);
+      run_query_statement(
+          {apply_call_effect(qualified, get_type_bytes(statement.literal_types)), parsed.literals}, is_last);
+    }
+  } else if (statement.kind == StatementKind::kExecute) {
+    run_prepared_statement(statement, is_last);
   } else {
-    const std::vector<sql::ResultColumn> columns = describe_session_command(statement);
-    if (!columns.empty()) append_row_description(columns, {}, context_.output);
-    run_session_command(statement, {}, context_, coordinator_);
+    if (is_row_command(statement)) describe_command(statement, std::nullopt);
+    run_command(statement, nullptr, 0);
   }
   if (is_last && !coordinator_.is_rewind_pending()) end_round_trip();
 }
 
 bool Session::ends_with_program(const sql::Statement& last_statement) const {
   if (transaction_.state.block != TransactionBlock::kImplicit)
-    return coordinator_.needs_preview(last_statement);
-  return last_statement.is_write || transaction_.state.has_write;
+    return coordinator_.needs_locking_read(last_statement);
+  return last_statement.is_write || transaction_.state.has_write || last_statement.locks_rows ||
+         transaction_.state.has_locking_statement;
 }
 
 // The first execution of a statement has no plan yet, and uses a snapshot.
 bool Session::choose_short_query(const sql::Statement& statement) {
-  if (statement.kind != StatementKind::kSelect || context_.is_on_standby) return false;
+  if (statement.kind != StatementKind::kSelect) return false;
   const sql::PlanPointer plan =
       context_.environment.plans.find_recent_plan(statement.text, statement.literal_types);
-  return plan != nullptr && coordinator_.choose_short_read(statement, *plan);
+  return plan != nullptr && coordinator_.choose_point_lookup(statement, *plan);
 }
 
 void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_last) {
@@ -152,9 +194,18 @@ void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_la
   if (changes_portal_rows) start_bound_portals();
   LoggedStatement request{.statement = parsed.statement,
                           .parameter_types = Bytes(get_type_bytes(statement.literal_types)),
-                          .time_zone = context_.variables.get_values().time_zone};
-  if (!coordinator_.is_deferring())
+                          .time_zone = context_.variables.get_values().time_zone,
+                          .savepoint_number = transaction_.get_savepoint_number(),
+                          .assumed_role_id = context_.variables.get_values().assumed_role_id};
+  if (!coordinator_.is_deferring()) {
     request.plan = plan_on_snapshot(parsed.statement, request.parameter_types);
+  } else if (statement.locks_rows &&
+             statement.text.ends_with(sql::get_call_effect_suffix(sql::CallEffect::kWrites))) {
+    sql::PlanPointer plan =
+        context_.environment.plans.find_recent_plan(statement.text, statement.literal_types);
+    if (plan == nullptr) plan = plan_on_snapshot(parsed.statement, request.parameter_types);
+    if (plan->has_call_arguments) request.call_plan = std::move(plan);
+  }
   transaction_.admit_statement(statement);
   if (!transaction_.needs_statement_log() && !coordinator_.is_deferring() &&
       coordinator_.portals.is_empty()) {
@@ -166,6 +217,7 @@ void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_la
     coordinator_.defer_statement(std::move(request));
     return;
   }
+  coordinator_.lock_rows(request);
   if (has_row_description(*request.plan)) append_row_description(request.plan->columns, {}, context_.output);
   SnapshotExecution execution(context_, transaction_, std::move(request));
   if (statement.kind != StatementKind::kCopyFrom) {
@@ -180,12 +232,21 @@ void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_la
 
 void Session::parse_statement(std::string_view name, std::string_view query,
                               std::span<const uint32_t> type_oids) {
+  add_prepared_statement(name, query, type_oids);
+  append_message(BackendMessage::kParseComplete, {}, context_.output);
+}
+
+void Session::add_prepared_statement(std::string_view name, std::string_view query,
+                                     std::span<const uint32_t> type_oids) {
   // After a failed Parse, a Bind must not find the previous unnamed statement.
   if (name.empty()) coordinator_.prepared_statements.set_entry(name, nullptr);
   context_.start_statement_timer();
   auto prepared = std::make_shared<PreparedStatement>();
   prepared->statement = context_.environment.parser.parse_prepared_statement(query);
-  if (prepared->statement) transaction_.check_not_failed(prepared->statement.get());
+  if (prepared->statement) {
+    report_truncated_identifiers(*prepared->statement, context_);
+    transaction_.check_not_failed(prepared->statement.get());
+  }
   transaction_.ensure_started();
   std::ranges::transform(type_oids, std::back_inserter(prepared->parameter_types), sql::get_type_by_oid);
   if (prepared->statement && prepared->statement->kind == StatementKind::kUnsupported) {
@@ -193,7 +254,12 @@ void Session::parse_statement(std::string_view name, std::string_view query,
   }
   if (prepared->statement && sql::is_planned(prepared->statement->kind)) {
     prepared->planning_types = get_type_bytes(prepared->parameter_types);
-    plan_prepared_statement(*prepared);
+    // Clients do not expect 40001 from a Parse, so the first use of the statement plans it and reports that.
+    if (coordinator_.is_deferring() || coordinator_.try_replay_statements())
+      plan_prepared_statement(*prepared);
+  } else if (prepared->statement && prepared->statement->kind == StatementKind::kDeclareCursor) {
+    prepared->parameter_types =
+        plan_cursor_query(*prepared->statement, prepared->parameter_types)->parameter_types;
   } else {
     std::ranges::replace(prepared->parameter_types, sql::TypeId::kUnspecified, sql::TypeId::kText);
   }
@@ -209,7 +275,6 @@ void Session::parse_statement(std::string_view name, std::string_view query,
   }
   reserve_memory(*prepared, prepared->plan.get());
   coordinator_.prepared_statements.set_entry(name, std::move(prepared));
-  append_message(BackendMessage::kParseComplete, {}, context_.output);
 }
 
 void Session::reserve_memory(PreparedStatement& prepared, const sql::Plan* plan) {
@@ -221,7 +286,19 @@ void Session::reserve_memory(PreparedStatement& prepared, const sql::Plan* plan)
 }
 
 void Session::plan_prepared_statement(PreparedStatement& prepared) {
+  const std::shared_ptr<const sql::Statement> old_statement = prepared.statement;
+  prepared.statement = context_.environment.parser.apply_search_path(
+      old_statement, context_.variables.get_values().search_path_prefix);
+  // The client has seen the description from another search path.
+  const sql::PlanPointer described_plan =
+      prepared.statement != old_statement && !prepared.needs_planning ? prepared.plan : nullptr;
+  if (described_plan) prepared.planning_types = get_type_bytes(prepared.parameter_types);
+  prepared.statement = apply_call_effect(prepared.statement, prepared.planning_types);
   prepared.plan = plan_for_description(prepared.statement, prepared.planning_types);
+  if (described_plan && described_plan->columns != prepared.plan->columns) {
+    throw sql::SqlError(sqlstate::kFeatureNotSupported, "cached plan must not change result type", {},
+                        {.routine = "RevalidateCachedQuery"});
+  }
   prepared.parameter_types = prepared.plan->parameter_types;
   prepared.time_zone = context_.variables.get_values().time_zone;
   prepared.needs_planning = false;
@@ -232,7 +309,10 @@ const std::shared_ptr<PreparedStatement>& Session::get_prepared_statement(std::s
   const std::shared_ptr<PreparedStatement>& prepared = statements.find_entry(name);
   if (!prepared)
     sql::throw_error(sqlstate::kInvalidStatementName, R"(prepared statement "{}" does not exist)", name);
-  if (!prepared->needs_planning) return prepared;
+  const bool lacks_plan = prepared->statement && sql::is_planned(prepared->statement->kind) &&
+                          (!prepared->plan || sql::get_search_path_prefix(prepared->statement->text) !=
+                                                  context_.variables.get_values().search_path_prefix);
+  if (!prepared->needs_planning && !lacks_plan) return prepared;
   transaction_.check_not_failed(prepared->statement.get());
   transaction_.ensure_started();
   context_.start_statement_timer();
@@ -246,7 +326,18 @@ const std::shared_ptr<PreparedStatement>& Session::get_prepared_statement(std::s
 const std::shared_ptr<Portal>& Session::get_portal(std::string_view name) const {
   const std::shared_ptr<Portal>& portal = coordinator_.portals.find_entry(name);
   if (portal) return portal;
+  if (const auto held = coordinator_.held_cursors.find(name); held != coordinator_.held_cursors.end())
+    return held->second;
   sql::throw_error(sqlstate::kInvalidCursorName, R"(portal "{}" does not exist)", name);
+}
+
+void Session::check_new_portal(std::string_view name) const {
+  if (coordinator_.portals.find_entry(name) || coordinator_.held_cursors.contains(name))
+    sql::throw_error(sqlstate::kDuplicateCursor, R"(cursor "{}" already exists)", name);
+  if (coordinator_.portals.get_named_count() + coordinator_.held_cursors.size() >= kMaxPortalCount) {
+    sql::throw_error(sqlstate::kProgramLimitExceeded, "a transaction can have at most {} open portals",
+                     kMaxPortalCount);
+  }
 }
 
 void Session::bind_portal(const BindRequest& request) {
@@ -261,13 +352,7 @@ void Session::bind_portal(const BindRequest& request) {
   transaction_.check_not_failed(prepared.statement.get());
   transaction_.ensure_started();
   UndoableMap<Portal>& portals = coordinator_.portals;
-  if (!request.portal_name.empty() && portals.find_entry(request.portal_name)) {
-    sql::throw_error(sqlstate::kDuplicateCursor, R"(cursor "{}" already exists)", request.portal_name);
-  }
-  if (!request.portal_name.empty() && portals.get_named_count() >= kMaxPortalCount) {
-    sql::throw_error(sqlstate::kProgramLimitExceeded, "a transaction can have at most {} open portals",
-                     kMaxPortalCount);
-  }
+  if (!request.portal_name.empty()) check_new_portal(request.portal_name);
   if (request.result_formats.size() > 1 && prepared.plan && has_row_description(*prepared.plan) &&
       request.result_formats.size() != prepared.plan->columns.size()) {
     sql::throw_error(sqlstate::kProtocolViolation,
@@ -283,25 +368,40 @@ void Session::bind_portal(const BindRequest& request) {
   }
   context_.start_statement_timer();
   const sql::TimeZone time_zone = context_.variables.get_values().time_zone.zone;
-  portal->parameters = transaction_.program.append_parameters([&](Bytes& buffer) {
-    for (size_t index = 0; index < request.parameters.size(); ++index) {
-      const BindRequest::Parameter& parameter = request.parameters[index];
+  portal->parameters = transaction_.program.append_parameters([](Bytes& /*buffer*/) {});
+  // A value can be far larger than its text, so the limits are checked after each one.
+  for (size_t index = 0; index < request.parameters.size(); ++index) {
+    const BindRequest::Parameter& parameter = request.parameters[index];
+    // The session itself would decompress the operand of an argument.
+    const size_t size = parameter.value ? parameter.value->size() : 0;
+    const bool skips_compression = size >= sql::kMinLargeValueSize && size <= kMaxUncompressedOperandSize &&
+                                   prepared.plan && sql::is_only_argument_operand(*prepared.plan, index);
+    const ParameterRange range = transaction_.program.append_parameters([&](Bytes& buffer) {
       sql::append_parameter(prepared.parameter_types[index], parameter.format, parameter.value, time_zone,
-                            buffer);
-    }
-  });
+                            buffer, !skips_compression);
+    });
+    portal->parameters.size += range.size;
+    if (portal->parameters.size > MemoryBudget::kMaxUnchargedSize) transaction_.charge_memory();
+  }
   portal->result_formats = request.result_formats;
   portal->last_savepoint_number = transaction_.last_savepoint_number;
-  portals.set_entry(request.portal_name, std::move(portal));
+  portal->bind_flush_count = context_.flush_count;
+  portal->bind_output_begin = context_.output.size();
   append_message(BackendMessage::kBindComplete, {}, context_.output);
+  portal->bind_output_end = context_.output.size();
+  portals.set_entry(request.portal_name, std::move(portal));
+}
+
+bool Session::is_bind_last_in_output(const Portal& portal) const {
+  return portal.bind_flush_count == context_.flush_count && portal.bind_output_end == context_.output.size();
 }
 
 void Session::append_result_description(const PreparedStatement& prepared, FormatCodes formats) {
   if (prepared.plan && has_row_description(*prepared.plan)) {
     transaction_.check_not_failed(nullptr);
     append_row_description(prepared.plan->columns, formats, context_.output);
-  } else if (prepared.statement && prepared.statement->kind == StatementKind::kShow) {
-    append_row_description(describe_session_command(*prepared.statement), formats, context_.output);
+  } else if (prepared.statement && is_row_command(*prepared.statement)) {
+    describe_command(*prepared.statement, formats);
   } else {
     append_message(BackendMessage::kNoData, {}, context_.output);
   }
@@ -314,8 +414,27 @@ void Session::describe_statement(std::string_view name) {
 }
 
 void Session::describe_portal(std::string_view name) {
-  const Portal& portal = *get_portal(name);
+  Portal& portal = *get_portal(name);
+  const bool follows_bind = is_bind_last_in_output(portal);
   append_result_description(*portal.prepared, portal.result_formats);
+  if (follows_bind) portal.bind_output_end = context_.output.size();
+}
+
+void Session::run_command_portal(std::string_view name, uint64_t row_limit) {
+  // A copy of the pointer, because the command may close its own portal.
+  const std::shared_ptr<Portal> portal = get_portal(name);
+  const sql::Statement& statement = *portal->prepared->statement;
+  run_command(statement, portal.get(), row_limit);
+  // A repeated BEGIN only warns, which does not justify an allocation in every transaction.
+  if (statement.kind == StatementKind::kBegin || coordinator_.is_rewind_pending() ||
+      coordinator_.portals.find_entry(name) != portal)
+    return;
+  // A replacement, so that a rewind undoes the execution.
+  coordinator_.portals.set_entry(
+      name, std::make_shared<Portal>(Portal{.prepared = portal->prepared,
+                                            .result_formats = portal->result_formats,
+                                            .last_savepoint_number = portal->last_savepoint_number,
+                                            .is_finished = true}));
 }
 
 void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_before_sync) {
@@ -329,11 +448,12 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
   transaction_.check_not_failed(statement);
   context_.start_statement_timer();
   const sql::Plan* plan = portal.prepared->plan.get();
+  const bool returns_rows = plan != nullptr ? has_row_description(*plan) : is_row_command(*statement);
+  if (portal.is_cursor) sql::throw_unsupported("an Execute message for a cursor");
   if (plan == nullptr) {
-    // COMMIT destroys the portal.
-    const std::shared_ptr<PreparedStatement> prepared = portal.prepared;
-    run_session_command(*prepared->statement, portal.result_formats, context_, coordinator_);
-    return;
+    if (!portal.is_finished) return run_command_portal(name, row_limit);
+    if (!returns_rows) throw_unrunnable_portal(name);
+    return append_command_complete(statement->command_tag, context_.output);
   }
   const bool changes_portal_rows = may_change_portal_rows(*statement);
   const bool is_started = portal.is_started(coordinator_.get_deferral_id());
@@ -342,15 +462,15 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
   if ((is_started || changes_portal_rows || may_conflict_at_commit) &&
       !coordinator_.stop_deferring_and_hold_output())
     return;
-  const bool needs_snapshot = portal.needs_snapshot() || is_copy(*statement) ||
-                              plan->uses_session_functions ||
+  // A later fetch may follow discarded rows, which stop_deferring would rewind.
+  const bool needs_snapshot = (portal.needs_snapshot() && coordinator_.is_deferring()) ||
+                              is_copy(*statement) || plan->uses_session_functions ||
                               (is_before_sync && !ends_with_program(*statement) &&
-                               !coordinator_.choose_short_read(*statement, *plan));
+                               !coordinator_.choose_point_lookup(*statement, *plan));
   if (needs_snapshot && !coordinator_.stop_deferring()) return;
   transaction_.state.is_ending = is_before_sync && transaction_.state.block == TransactionBlock::kImplicit;
-  if (!has_row_description(*plan)) row_limit = 0;
-  if (portal.has_failed || (portal.is_finished && !has_row_description(*plan)))
-    sql::throw_error(sqlstate::kObjectNotInPrerequisiteState, R"(portal "{}" cannot be run)", name);
+  if (!returns_rows) row_limit = 0;
+  if (portal.has_failed || (portal.is_finished && !returns_rows)) throw_unrunnable_portal(name);
   if (portal.is_finished) {
     std::optional<SnapshotExecution::UnsentResult> result;
     if (portal.statement_index) result = {*portal.statement_index, context_.output.size(), row_limit};
@@ -359,7 +479,11 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
     return;
   }
   if (changes_portal_rows) start_bound_portals();
-  if (!portal.suspended_execution) start_portal(portal, row_limit);
+  if (portal.suspended_execution) {
+    coordinator_.confirm_row_locks();
+  } else {
+    start_portal(portal, row_limit);
+  }
   if (coordinator_.is_deferring()) return;
   std::unique_ptr<SnapshotExecution> execution = std::move(portal.suspended_execution);
   portal.has_failed = true;  // It stays set if the execution throws.
@@ -383,6 +507,8 @@ void Session::start_portal(Portal& portal, uint64_t row_limit) {
     if (has_row_description(*plan) && plan->columns != prepared.plan->columns) {
       if (transaction_.state.savepoint) transaction_.snapshot.pin_snapshot();
       if (transaction_.may_commit_after_error()) plan_for_description(prepared.statement, resolved_types);
+      // PostgreSQL fails the Bind, and postgres.js prepares the statement again only then.
+      if (is_bind_last_in_output(portal)) context_.completed_output_size = portal.bind_output_begin;
       // pgJDBC and asyncpg prepare the statement again only if the error names this routine.
       throw sql::SqlError(sqlstate::kFeatureNotSupported, "cached plan must not change result type", {},
                           {.routine = "RevalidateCachedQuery"});
@@ -391,19 +517,24 @@ void Session::start_portal(Portal& portal, uint64_t row_limit) {
     prepared.planning_types = resolved_types;
     prepared.plan = std::move(plan);
   }
-  LoggedStatement request{.statement = prepared.statement,
-                          .parameter_types = prepared.planning_types,
-                          .plan = prepared.plan,
-                          .parameters = portal.parameters,
-                          .result_formats = portal.result_formats,
-                          .time_zone = context_.variables.get_values().time_zone,
-                          .row_limit = row_limit};
+  LoggedStatement request{
+      .statement = prepared.statement,
+      .parameter_types = prepared.planning_types,
+      .plan = prepared.plan,
+      .parameters = portal.parameters,
+      .result_formats = portal.result_formats,
+      .time_zone = context_.variables.get_values().time_zone,
+      .row_limit = row_limit,
+      // Its locks must last as long as the portal.
+      .savepoint_number = std::min(transaction_.get_savepoint_number(), portal.last_savepoint_number),
+      .assumed_role_id = context_.variables.get_values().assumed_role_id};
   if (prepared.time_zone.name != request.time_zone.name)
     request.literal_time_zone = std::make_shared<const sql::NamedTimeZone>(prepared.time_zone);
   if (coordinator_.is_deferring()) {
     portal.deferral_id = coordinator_.get_deferral_id();
     coordinator_.defer_statement(std::move(request));
   } else {
+    coordinator_.lock_rows(request);
     portal.suspended_execution =
         std::make_unique<SnapshotExecution>(context_, transaction_, std::move(request));
   }
@@ -444,7 +575,7 @@ bool Session::end_round_trip() {
 }
 
 bool Session::complete_responses() {
-  if (!coordinator_.preview_round()) return false;
+  if (!coordinator_.run_locking_read()) return false;
   if (transaction_.state.block == TransactionBlock::kFailed) return true;
   coordinator_.portals.visit_entries([this](Portal& portal) {
     // A locking clause reads the values that are current at Execute.

@@ -3,7 +3,7 @@
 #include "query/program/backend_messages.h"
 #include "query/session/errors.h"
 #include "query/session/transaction_coordinator.h"
-#include "query/sql/value_codec.h"
+#include "query/sql/types/value_codec.h"
 
 namespace redoguard {
 
@@ -72,22 +72,46 @@ class Session {
   bool report_error(sql::SqlError error);
   const std::shared_ptr<PreparedStatement>& get_prepared_statement(std::string_view name);
   void reserve_memory(PreparedStatement& prepared, const sql::Plan* plan);
+  // Classifies a statement by what its stored functions may do.
+  [[nodiscard]] std::shared_ptr<const sql::Statement> apply_call_effect(
+      const std::shared_ptr<const sql::Statement>& statement, ByteSpan parameter_types);
   void plan_prepared_statement(PreparedStatement& prepared);
   const std::shared_ptr<Portal>& get_portal(std::string_view name) const;
+  [[nodiscard]] bool is_bind_last_in_output(const Portal& portal) const;
   void append_result_description(const PreparedStatement& prepared, FormatCodes formats);
   // Logs an error that the commit may have to verify.
   sql::PlanPointer plan_on_snapshot(const std::shared_ptr<const sql::Statement>& statement,
                                     ByteSpan parameter_types);
   sql::PlanPointer plan_for_description(const std::shared_ptr<const sql::Statement>& statement,
                                         ByteSpan parameter_types);
-  // Whether a round trip that ends after `last_statement` submits a commit or a preview.
+  // Whether a round trip that ends after `last_statement` submits a commit or a locking read.
   [[nodiscard]] bool ends_with_program(const sql::Statement& last_statement) const;
   [[nodiscard]] bool choose_short_query(const sql::Statement& statement);
   void run_query_statement(const sql::ParsedStatement& parsed, bool is_last);
+  void run_command_portal(std::string_view name, uint64_t row_limit);
   void start_portal(Portal& portal, uint64_t row_limit);
   // If true, start_bound_portals must precede `statement`, on the snapshot.
   [[nodiscard]] bool may_change_portal_rows(const sql::Statement& statement);
   void start_bound_portals();
+  void add_prepared_statement(std::string_view name, std::string_view query,
+                              std::span<const uint32_t> type_oids);
+  void check_new_portal(std::string_view name) const;
+
+  // In session_cursors.cc. `portal` is that of the statement, and nullptr in a Query message.
+  void run_command(const sql::Statement& statement, const Portal* portal, uint64_t row_limit);
+  // For SHOW and FETCH. A Query message has no `formats`.
+  void describe_command(const sql::Statement& statement, std::optional<FormatCodes> formats);
+  void run_prepared_statement(const sql::Statement& command, bool is_last);
+  [[nodiscard]] std::shared_ptr<PreparedStatement> plan_cursor_query(
+      const sql::Statement& declaration, std::span<const sql::TypeId> parameter_types);
+  void declare_cursor(const sql::Statement& statement, const Portal* portal);
+  void hold_cursor(Portal& cursor);
+  void fetch_from_cursor(const sql::Statement& statement, const Portal* portal);
+  // Returns the number of rows, which is below `row_count` only at the end of the cursor. Without `formats`
+  // it sends none.
+  uint64_t advance_cursor(Portal& cursor, uint64_t row_count, std::optional<FormatCodes> formats);
+  // The commit can then neither replace the results nor repeat the round, which would move a cursor again.
+  void send_cursor_output();
 
   SessionContext context_;
   TransactionCoordinator coordinator_;

@@ -1,6 +1,6 @@
 #include "query/session/session_activity.h"
 
-#include "query/sql/text.h"
+#include "query/sql/types/text.h"
 
 namespace redoguard {
 

@@ -4,7 +4,7 @@
 
 #include "common/protocol/commit.h"
 #include "query/session/commit_latencies.h"
-#include "query/sql/statement.h"
+#include "query/sql/parser/statement.h"
 
 namespace redoguard {
 
@@ -52,6 +52,7 @@ struct SessionActivity {
 
   bool is_active = false;
   bool is_waiting_for_writer = false;
+  uint64_t lock_owner_id = 0;  // Of its last transaction that has submitted a program.
   WallTime round_trip_start_time{};
   WallTime idle_start_time{};
   std::shared_ptr<const sql::Statement> last_statement;

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include "query/session/errors.h"
+#include "query/session/session_roles.h"
 
 namespace redoguard {
 namespace {
@@ -78,7 +79,22 @@ bool run_savepoint_command(const sql::Statement& statement, TransactionCoordinat
   return true;
 }
 
-// Also for ANALYZE. Returns false if the round was rewound.
+// An empty `name` stands for all. Returns false if the round was rewound.
+bool close_cursors(const std::string& name, SessionContext& context, TransactionCoordinator& coordinator) {
+  if (name.empty() ? !coordinator.held_cursors.empty() : coordinator.held_cursors.contains(name)) {
+    if (!coordinator.stop_deferring()) return false;
+    coordinator.transaction.snapshot.confirm_reads();
+    context.flush_output();
+    std::erase_if(coordinator.held_cursors,
+                  [&](const auto& entry) { return name.empty() || entry.first == name; });
+  } else if (!name.empty() && !coordinator.portals.find_entry(name)) {
+    sql::throw_error(sqlstate::kInvalidCursorName, R"(cursor "{}" does not exist)", name);
+  }
+  name.empty() ? coordinator.portals.remove_named_entries() : coordinator.portals.set_entry(name, nullptr);
+  return true;
+}
+
+// Also for ANALYZE and LOCK TABLE. Returns false if the round was rewound.
 bool check_vacuum_arguments(const sql::Statement& statement, SessionContext& context,
                             TransactionCoordinator& coordinator) {
   if (!statement.name.empty())
@@ -89,7 +105,8 @@ bool check_vacuum_arguments(const sql::Statement& statement, SessionContext& con
   coordinator.prepare_snapshot();
   TransactionSnapshot& snapshot = coordinator.transaction.snapshot;
   for (const std::string& query : statement.values)
-    std::ignore = context.environment.plans.get_plan(query, {}, snapshot.get_run());
+    std::ignore = context.environment.plans.get_plan(
+        context.variables.get_values().search_path_prefix + query, {}, snapshot.get_run());
   snapshot.confirm_reads();
   return true;
 }
@@ -114,8 +131,8 @@ std::vector<sql::ResultColumn> describe_session_command(const sql::Statement& st
   return {{std::string(SessionVariables::get_display_name(statement.name)), {sql::TypeId::kText}}};
 }
 
-void run_session_command(const sql::Statement& statement, FormatCodes formats, SessionContext& context,
-                         TransactionCoordinator& coordinator) {
+void run_session_command(const sql::Statement& statement, FormatCodes formats, uint64_t row_limit,
+                         SessionContext& context, TransactionCoordinator& coordinator) {
   Transaction& transaction = coordinator.transaction;
   switch (statement.kind) {
     case StatementKind::kBegin:
@@ -141,6 +158,10 @@ void run_session_command(const sql::Statement& statement, FormatCodes formats, S
       apply_session_modes(statement, context.variables);
       break;
     case StatementKind::kSet:
+      if (statement.name == "role" && !statement.values.empty()) {
+        if (!run_set_role(statement, context, coordinator)) return;
+        break;
+      }
       run_set(statement, context.variables, transaction);
       break;
     case StatementKind::kShow: {
@@ -148,6 +169,7 @@ void run_session_command(const sql::Statement& statement, FormatCodes formats, S
       const std::string text = transaction.get_setting(statement.name);
       const sql::Value value = sql::Value::make_bytes(text);
       append_data_row(describe_session_command(statement), formats, {}, {&value, 1}, context.output);
+      if (row_limit == 1) return append_message(BackendMessage::kPortalSuspended, {}, context.output);
       break;
     }
     case StatementKind::kDeallocate:
@@ -157,14 +179,29 @@ void run_session_command(const sql::Statement& statement, FormatCodes formats, S
       check_outside_block(statement, transaction.state);
       // A rewind could not restore these two.
       if (!coordinator.stop_deferring_and_hold_output()) return;
-      coordinator.forget_conflicts();
+      coordinator.clear_conflicts();
       context.last_commit_scn.reset();
+      context.sequences.forget_current_values();
       coordinator.prepared_statements.remove_named_entries();
-      coordinator.portals.remove_named_entries();
+      if (!close_cursors("", context, coordinator)) return;
+      context.variables.set_variable("role", std::nullopt, false);
       context.variables.reset_all_variables();
       break;
-    case StatementKind::kCloseAll:
-      coordinator.portals.remove_named_entries();
+    case StatementKind::kCloseCursor:
+      if (!close_cursors(statement.name, context, coordinator)) return;
+      break;
+    case StatementKind::kCheckConstraints:
+      if (!coordinator.stop_deferring()) return;
+      // Only a replay can run the deferred checks, because a statement on the snapshot does not collect them.
+      transaction.state.needs_replay |= transaction.state.has_write;
+      coordinator.prepare_snapshot(true);
+      transaction.snapshot.confirm_reads();
+      break;
+    case StatementKind::kLockTable:
+      if (transaction.state.block != TransactionBlock::kExplicit)
+        sql::throw_error(sqlstate::kNoActiveTransaction, "LOCK TABLE can only be used in transaction blocks");
+      if (!check_vacuum_arguments(statement, context, coordinator)) return;
+      transaction.snapshot.pin_snapshot();
       break;
     case StatementKind::kVacuum:
       check_outside_block(statement, transaction.state);

@@ -11,7 +11,7 @@ namespace redoguard {
 [[nodiscard]] std::vector<sql::ResultColumn> describe_session_command(const sql::Statement& statement);
 
 // Appends the rows and the CommandComplete, unless the round is rewound. Throws sql::SqlError.
-void run_session_command(const sql::Statement& statement, FormatCodes formats, SessionContext& context,
-                         TransactionCoordinator& coordinator);
+void run_session_command(const sql::Statement& statement, FormatCodes formats, uint64_t row_limit,
+                         SessionContext& context, TransactionCoordinator& coordinator);
 
 }  // namespace redoguard

@@ -22,6 +22,7 @@ SessionContext::SessionContext(SessionEnvironment& session_environment, SessionC
 
 bool SessionContext::refresh_access() {
   const Engine::Access access = environment.engine.get_access();
+  branch = access.branch.value_or(branch);
   if (access.mode != AccessMode::kUnavailable) is_on_standby = access.mode == AccessMode::kReadOnly;
   return access.generation == identity.access.generation;
 }
@@ -62,7 +63,7 @@ const char* SessionContext::find_cancellation_reason() {
 TimePoint SessionContext::check_for_cancellation() {
   check_user();
   if (const char* reason = find_cancellation_reason()) throw sql::SqlError(sqlstate::kQueryCanceled, reason);
-  return get_deadline();
+  return renew_locks ? std::min(get_deadline(), renew_locks()) : get_deadline();
 }
 
 void SessionContext::yield_to_other_sessions() {

@@ -8,11 +8,14 @@
 #include "common/protocol/engine.h"
 #include "query/program/statement_cache.h"
 #include "query/session/delivered_signals.h"
+#include "query/session/page_fetch_budget.h"
+#include "query/session/sequence_allocator.h"
 #include "query/session/session_activity.h"
 #include "query/session/session_memory.h"
+#include "query/session/session_sequences.h"
 #include "query/session/session_settings.h"
 #include "query/session/session_variables.h"
-#include "query/sql/executor.h"
+#include "query/sql/executor/executor.h"
 
 namespace redoguard {
 
@@ -43,6 +46,9 @@ struct SessionEnvironment {
   StatementCache statement_cache;
   std::vector<std::unique_ptr<sql::Executor>> idle_executors;
   std::mt19937_64 random{uint64_t{std::random_device()()} << 32 | std::random_device()()};
+  PageFetchBudget page_fetch_budget;
+  // All threads of an instance share one.
+  std::shared_ptr<SequenceAllocator> sequence_allocator = std::make_shared<SequenceAllocator>();
   Bytes scratch;  // Never held across a wait.
 };
 
@@ -69,10 +75,11 @@ struct SessionIdentity {
   std::string user_name;
   std::string database_name;
   bool is_read_only_user = true;
-  bool is_administrator = false;  // The user may change the schema, and see and signal all sessions.
+  bool is_administrator = false;  // A read-write user of the users file, or a superuser at the login.
   Engine::Access access;          // When the session was admitted.
   // Whether the user has been removed or demoted since then.
   std::function<bool()> is_revoked = [] { return false; };
+  sql::RoleId role_id = sql::kAdministratorRoleId;  // That of a user of the users file.
 };
 
 // The state that all parts of one session use: variables, unsent output, and the reasons to stop waiting.
@@ -106,7 +113,8 @@ class SessionContext {
   [[nodiscard]] TimePoint get_deadline() const {
     return std::min(statement_deadline_, disconnection_deadline_);
   }
-  // Throws 57014 if there is such a reason. Includes check_user. Returns get_deadline.
+  // Throws 57014 if there is such a reason. Includes check_user and `renew_locks`. Returns when to call it
+  // again.
   TimePoint check_for_cancellation();
   // Like check_for_cancellation, and lets the other sessions of the thread run now and then.
   void yield_to_other_sessions();
@@ -115,9 +123,10 @@ class SessionContext {
   // Whether `output` is at `flush_threshold`, or is held and exceeds what the budget of all sessions has
   // left.
   [[nodiscard]] bool is_output_full() {
-    return output.size() >= flush_threshold ||
-           (flush_threshold > kFlushThreshold && !held_output_charge_.set_size(output.capacity()));
+    return output.size() >= flush_threshold || (flush_threshold > kFlushThreshold && !try_charge_output());
   }
+  // Charges `output` to the budget of all sessions, until flush_output.
+  [[nodiscard]] bool try_charge_output() { return held_output_charge_.set_size(output.capacity()); }
   // Throws SessionTerminated if `has_discarded_rows`.
   void stop_holding_output();
   // All of `output` must be confirmed.
@@ -136,11 +145,14 @@ class SessionContext {
   const SessionIdentity identity;
   SessionVariables variables;
   bool is_on_standby;                       // Unchanged while the instance is unavailable.
+  HistoryBranch branch;                     // The last one that check_access has seen.
   std::atomic<bool> is_terminated = false;  // Set by pg_terminate_backend, on any thread.
   uint32_t process_id = 0;
   SessionActivity activity;
   SessionMemory memory;
   DeliveredSignals delivered_signals;
+  SessionSequences sequences{*this};
+  std::function<TimePoint()> renew_locks;  // LockOwner::renew_locks, while that has an effect.
   std::optional<Scn> last_commit_scn;
   Bytes output;
   // The output of the completed steps. An error discards the rest, which may be unconfirmed.

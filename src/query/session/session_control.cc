@@ -1,5 +1,10 @@
 #include "query/session/session_control.h"
 
+#include <map>
+#include <set>
+
+#include "query/program/row_lock_table.h"
+#include "query/program/service_program.h"
 #include "query/session/errors.h"
 #include "query/session/session_log.h"
 
@@ -7,11 +12,61 @@ namespace redoguard {
 namespace {
 
 constexpr std::string_view kWarningCode = "01000";
+constexpr Duration kLockWaitListingTimeout = 500ms;
 
 SiteSessions& get_site_sessions(const SessionContext& context) {
   SiteSessions* sessions = context.environment.settings.site_sessions;
   if (sessions == nullptr) sql::throw_unsupported("access to other sessions outside a site");
   return *sessions;
+}
+
+// Empty if the coordinator's writer does not answer in time, because a stalled site must still show its
+// sessions.
+std::vector<RowLockTable::Wait> fetch_lock_waits(SessionContext& context) {
+  struct Timeout {};
+  const TimePoint deadline = TimePoint::clock::now() + kLockWaitListingTimeout;
+  try {
+    const auto result = await_callback<CommitResult>(
+        [&](auto callback) {
+          context.environment.engine.submit_commit(build_lock_request({.kind = ProgramKind::kListLockWaits}),
+                                                   std::move(callback));
+        },
+        [&] {
+          if (TimePoint::clock::now() >= deadline) throw Timeout{};
+          return std::min(deadline, context.check_for_cancellation());
+        });
+    if (!has_status(result, ProgramStatus::kCompleted)) return {};
+    return decode_service_output<std::vector<RowLockTable::Wait>>(result.output);
+  } catch (const Timeout&) {
+    return {};
+  }
+}
+
+// Only the lock table knows whether a request to a writer is waiting for another transaction.
+void describe_lock_waits(SessionContext& context, std::vector<sql::InstanceSessions>& instances) {
+  std::map<uint64_t, sql::SessionDescription*> owners;
+  bool has_request = false;
+  for (sql::InstanceSessions& instance : instances) {
+    for (sql::SessionDescription& session : instance.sessions) {
+      if (!session.details) continue;
+      owners[session.details->lock_owner_id] = &session;
+      has_request |= session.details->wait_event == "Writer";
+    }
+  }
+  if (!has_request || context.is_on_standby) return;
+  for (const RowLockTable::Wait& wait : fetch_lock_waits(context)) {
+    const auto waiter = owners.find(wait.owner_id);
+    if (waiter == owners.end() || waiter->second->details->wait_event != "Writer") continue;
+    std::set<uint32_t> process_ids;
+    for (const uint64_t blocker_id : wait.blocker_ids) {
+      if (const auto blocker = owners.find(blocker_id); blocker != owners.end())
+        process_ids.insert(blocker->second->process_id);
+    }
+    sql::SessionDetails& details = *waiter->second->details;
+    details.wait_event_type = "Lock";
+    details.wait_event = "tuple";
+    details.blocking_process_ids.assign(process_ids.begin(), process_ids.end());
+  }
 }
 
 }  // namespace
@@ -28,10 +83,15 @@ std::vector<sql::InstanceSessions> list_visible_sessions(SessionContext& context
     }
     instances.push_back({instance, failure});
     for (const sql::SessionDescription& session : sessions) {
-      sql::SessionDescription& visible = instances.back().sessions.emplace_back(session);
-      if (!context.identity.is_administrator && session.user_name != context.identity.user_name)
-        visible.details.reset();
+      instances.back().sessions.push_back(session);
       context.yield_to_other_sessions();
+    }
+  }
+  describe_lock_waits(context, instances);
+  for (sql::InstanceSessions& instance : instances) {
+    for (sql::SessionDescription& session : instance.sessions) {
+      if (!context.identity.is_administrator && session.user_name != context.identity.user_name)
+        session.details.reset();
     }
   }
   return instances;

@@ -5,8 +5,8 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/thread_setup.h"
-#include "query/sql/scanner.h"
-#include "query/sql/text.h"
+#include "query/sql/parser/scanner.h"
+#include "query/sql/types/text.h"
 
 namespace redoguard {
 namespace {
@@ -35,9 +35,16 @@ std::string format_statements(const ProgramBuilder& program, const sql::Statemen
   return quote_text(fmt::format("{}", fmt::join(texts, "; ")));
 }
 
+// The monotonic time at the kernel's last tick.
+TimePoint get_coarse_time() {
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
+  return TimePoint(time.tv_sec * 1s + time.tv_nsec * 1ns);
+}
+
 void log_if_slow(const SessionContext& context, const Transaction& transaction) {
   static SlowTransactionLimiter limiter;
-  const Duration duration = get_wall_time() - transaction.state.start_time;
+  const Duration duration = TimePoint::clock::now() - transaction.state.monotonic_start_time;
   if (duration < context.environment.settings.slow_transaction_threshold) return;
   ++context.environment.counters.slow_transaction_count;
   const std::optional<uint64_t> omitted_count = limiter.admit_transaction(TimePoint::clock::now(), duration);
@@ -128,9 +135,9 @@ void log_schema_changes(const SessionContext& context, const ProgramBuilder& pro
 }
 
 void record_transaction_end(SessionContext& context, const Transaction& transaction) {
-  const WallTime start_time = transaction.state.start_time;
-  if (start_time != WallTime{} && get_coarse_wall_time() + kMaxClockTick - start_time >=
-                                      context.environment.settings.slow_transaction_threshold) {
+  const TimePoint start_time = transaction.state.monotonic_start_time;
+  if (start_time != TimePoint{} && get_coarse_time() + kMaxClockTick - start_time >=
+                                       context.environment.settings.slow_transaction_threshold) {
     log_if_slow(context, transaction);
   }
   context.activity.client_time = {};

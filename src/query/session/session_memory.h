@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "common/base/memory_budget.h"
-#include "query/sql/sql_error.h"
+#include "query/sql/types/sql_error.h"
 
 namespace redoguard {
 
@@ -34,7 +34,6 @@ class SessionMemory {
                        kUnchargedSize / kMebibyte, get_budget().limit / kMebibyte);
     }
 
-   private:
     [[nodiscard]] bool try_set_size(uint64_t size) {
       const uint64_t total_size = memory_.total_size_ - size_ + size;
       if (!memory_.charge_.set_size(total_size - std::min(total_size, kUnchargedSize))) return false;
@@ -43,6 +42,7 @@ class SessionMemory {
       return true;
     }
 
+   private:
     SessionMemory& memory_;
     uint64_t size_ = 0;
   };

@@ -3,7 +3,7 @@
 #include <functional>
 #include <vector>
 
-#include "query/sql/execution_context.h"
+#include "query/sql/functions/execution_context.h"
 
 namespace redoguard {
 
@@ -17,6 +17,8 @@ struct SessionSettings {
   // Without it, sessions can be neither listed nor signalled by SQL.
   SiteSessions* site_sessions = nullptr;
   Duration slow_transaction_threshold = 1s;
+  // A transaction loses its row locks if it is idle for this long while another one waits for them.
+  Duration row_lock_idle_timeout = 10s;
   // The statements, parameters and COPY data of one transaction; past it the answer is 54000.
   uint64_t max_program_size = 2 * kGibibyte;
   // The rows of one portal that cannot be produced on demand; past it the answer is 54000.

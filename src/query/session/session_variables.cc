@@ -11,6 +11,7 @@
 
 #include "query/program/backend_messages.h"
 #include "query/session/errors.h"
+#include "query/sql/types/qualified_name.h"
 
 namespace redoguard {
 namespace {
@@ -79,10 +80,8 @@ std::string normalize_max_standby_lag(const Assignment& assignment) {
   return normalize_duration(assignment, assignment.values.max_standby_lag);
 }
 
-// No statement waits for a lock, so every value is honoured.
 std::string normalize_lock_timeout(const Assignment& assignment) {
-  Duration timeout;
-  return normalize_duration(assignment, timeout);
+  return normalize_duration(assignment, assignment.values.lock_timeout);
 }
 
 std::string normalize_time_zone(const Assignment& assignment) {
@@ -140,13 +139,12 @@ std::string normalize_date_style(const Assignment& assignment) {
 }
 
 std::string normalize_search_path(const Assignment& assignment) {
-  static constexpr std::array<std::string_view, 3> kSchemas{"$user", "public", "pg_catalog"};
-  check_list_elements(assignment, kSchemas);
-  if (!absl::StrContains(convert_view(assignment.value), "public")) assignment.throw_unsupported_value();
+  assignment.values.search_path_prefix =
+      sql::make_search_path_prefix(sql::parse_search_path(assignment.value));
   return std::string(assignment.value);
 }
 
-// No supported type is floating-point, so every value is honoured.
+// Floats always have their shortest exact form, as for the values above 0.
 std::string normalize_float_digits(const Assignment& assignment) {
   int digit_count = 0;
   if (!absl::SimpleAtoi(convert_view(assignment.value), &digit_count) || digit_count < -15 ||
@@ -161,6 +159,11 @@ std::string normalize_message_level(const Assignment& assignment) {
   const std::string_view* level = find_choice(assignment.value, kLevels);
   if (level == nullptr) assignment.throw_unsupported_value();
   return std::string(*level);
+}
+
+// For a switch that has no effect here.
+std::string normalize_unused_switch(const Assignment& assignment) {
+  return parse_boolean_setting(assignment.name, assignment.value) ? "on" : "off";
 }
 
 std::string accept_only_default(const Assignment& assignment) {
@@ -179,12 +182,16 @@ struct VariableDefinition {
 constexpr auto kDefinitions = std::to_array<VariableDefinition>({
     {"application_name", "", normalize_application_name, true},
     {"bytea_output", "hex", accept_only_default},
+    {"check_function_bodies", "on", normalize_unused_switch},
     {"client_encoding", "UTF8", normalize_encoding, true},
     {"client_min_messages", "notice", normalize_message_level},
     {"DateStyle", "ISO, MDY", normalize_date_style, true},
     {"default_table_access_method", "heap", accept_only_default},
+    {"default_tablespace", "", accept_only_default},
     {"default_transaction_isolation", "serializable", normalize_isolation},
     {"default_transaction_read_only", "off", normalize_read_only, true},
+    {"default_with_oids", "off", normalize_unused_switch},
+    {"escape_string_warning", "on", normalize_unused_switch},
     {"extra_float_digits", "1", normalize_float_digits},
     {"idle_in_transaction_session_timeout", "0", accept_only_default},
     {"integer_datetimes", "on", nullptr, true},
@@ -195,15 +202,20 @@ constexpr auto kDefinitions = std::to_array<VariableDefinition>({
     {"max_identifier_length", "63", nullptr},
     {"max_index_keys", "32", nullptr},
     {"max_standby_lag", "0", normalize_max_standby_lag},
+    {"role", "none", nullptr},
     {"search_path", R"("$user", public)", normalize_search_path},
+    {"row_security", "on", normalize_unused_switch},
     {"server_encoding", "UTF8", nullptr, true},
     {"server_version", "15.0 (RedoGuard)", nullptr, true},
     {"server_version_num", "150000", nullptr},
     {"session_authorization", "", nullptr, true},
     {"standard_conforming_strings", "on", accept_only_default, true},
     {"statement_timeout", "0", normalize_statement_timeout},
+    {"synchronize_seqscans", "on", normalize_unused_switch},
     {"synchronous_commit", "on", accept_only_default},
     {"TimeZone", "UTC", normalize_time_zone, true},
+    {"transaction_timeout", "0", accept_only_default},
+    {"xmloption", "content", accept_only_default},
 });
 
 size_t find_variable_index(std::string_view name) {
@@ -211,6 +223,15 @@ size_t find_variable_index(std::string_view name) {
     if (are_equal_ignoring_case(kDefinitions[index].name, name)) return index;
   }
   sql::throw_unsupported(fmt::format(R"(configuration parameter "{}")", name));
+}
+
+std::shared_ptr<const VariableValues> replace_role(const std::shared_ptr<const VariableValues>& values,
+                                                   std::optional<sql::RoleId> id, std::string_view name) {
+  if (values->assumed_role_id == id) return values;
+  auto changed = std::make_shared<VariableValues>(*values);
+  changed->assumed_role_id = id;
+  changed->texts[find_variable_index("role")] = std::make_shared<std::string>(name);
+  return changed;
 }
 
 }  // namespace
@@ -234,7 +255,8 @@ size_t SessionVariables::get_unshared_size(const SessionVariables& earlier) cons
   size_t size = 0;
   for (const ValuesPointer& values : {current_, uncommitted_}) {
     if (values == earlier.current_ || values == earlier.uncommitted_) continue;
-    size += sizeof(VariableValues) + std::span(values->texts).size_bytes();
+    size +=
+        sizeof(VariableValues) + values->search_path_prefix.size() + std::span(values->texts).size_bytes();
     for (size_t index = 0; index < kDefinitions.size(); ++index) {
       const auto& text = values->texts[index];
       if (text != earlier.current_->texts[index] && text != earlier.uncommitted_->texts[index])
@@ -254,7 +276,9 @@ std::string_view SessionVariables::get_display_name(std::string_view name) {
 void SessionVariables::set_variable(std::string_view name, std::optional<std::string_view> value,
                                     bool is_local) {
   const size_t index = find_variable_index(name);
-  if (!value && kDefinitions[index].name == "session_authorization") return;  // It never changes.
+  // The session's user never changes, and resetting it also resets the role.
+  if (!value && (kDefinitions[index].name == "session_authorization" || kDefinitions[index].name == "role"))
+    return assume_role(std::nullopt, "none", is_local);
   const std::string_view text = value.value_or(*initial_->texts[index]);
   current_ = assign_variable(*current_, index, text);
   if (!is_local) uncommitted_ = assign_variable(*uncommitted_, index, text);
@@ -277,7 +301,16 @@ SessionVariables::ValuesPointer SessionVariables::assign_variable(const Variable
   return changed;
 }
 
-void SessionVariables::reset_all_variables() { current_ = uncommitted_ = initial_; }
+void SessionVariables::assume_role(std::optional<sql::RoleId> id, std::string_view name, bool is_local) {
+  current_ = replace_role(current_, id, name);
+  if (!is_local) uncommitted_ = replace_role(uncommitted_, id, name);
+}
+
+void SessionVariables::reset_all_variables() {
+  const size_t index = find_variable_index("role");
+  current_ = replace_role(initial_, current_->assumed_role_id, *current_->texts[index]);
+  uncommitted_ = replace_role(initial_, uncommitted_->assumed_role_id, *uncommitted_->texts[index]);
+}
 
 void SessionVariables::finish_startup() { initial_ = committed_ = uncommitted_ = current_; }
 

@@ -7,7 +7,8 @@
 
 #include "common/base/bytes.h"
 #include "common/base/time.h"
-#include "query/sql/time_zone.h"
+#include "query/sql/access/role_id.h"
+#include "query/sql/types/time_zone.h"
 
 namespace redoguard {
 
@@ -16,9 +17,12 @@ struct VariableValues {
   // As SHOW prints them, in the order of the definitions.
   std::vector<std::shared_ptr<const std::string>> texts;
   sql::NamedTimeZone time_zone{{}, "UTC"};
-  Duration statement_timeout{};  // 0 is no limit.
-  Duration max_standby_lag{};    // 0 is no limit.
+  std::string search_path_prefix;  // From sql::make_search_path_prefix.
+  Duration statement_timeout{};    // 0 is no limit.
+  Duration lock_timeout{};         // 0 is no limit.
+  Duration max_standby_lag{};      // 0 is no limit.
   bool is_read_only_by_default = false;
+  std::optional<sql::RoleId> assumed_role_id;  // From SET ROLE.
 };
 
 // The transactional variables of SET and SHOW. Copies are cheap and independent. Names are case-insensitive.
@@ -36,6 +40,9 @@ class SessionVariables {
 
   // Without `value`, restores the value from the start of the session.
   void set_variable(std::string_view name, std::optional<std::string_view> value, bool is_local);
+  // The only way to change the variable role; the caller has checked the membership. "none" has no `id`.
+  void assume_role(std::optional<sql::RoleId> id, std::string_view name, bool is_local);
+  // As in PostgreSQL, it keeps the role.
   void reset_all_variables();
   // Makes the current values those that RESET restores.
   void finish_startup();

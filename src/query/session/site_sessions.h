@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "common/base/result.h"
-#include "query/sql/session_description.h"
+#include "query/sql/functions/session_description.h"
 
 namespace redoguard {
 

@@ -7,15 +7,42 @@
 #include "query/program/backend_messages.h"
 #include "query/session/errors.h"
 #include "query/session/session_control.h"
-#include "query/sql/copy.h"
+#include "query/sql/executor/copy.h"
+#include "query/sql/table/table.h"
 
 namespace redoguard {
 namespace {
 
 constexpr size_t kMaxIdleExecutorCount = 16;
 constexpr size_t kCopyBatchSize = 256 * kKibibyte;
+// The limits are checked after this many bytes of a CopyData, whose rows can be 100 times as large.
+constexpr size_t kMaxCopyChunkSize = 64 * kKibibyte;
 // Of one statement. A program that needs a later call ends with kNeedsSession.
 constexpr size_t kMaxRecordedCallsSize = 16 * kMebibyte;
+
+class DiscardingSink final : public sql::RowSink {
+ public:
+  void write_row(std::span<const sql::Value> /*values*/) override {}
+};
+
+class DuplicateKeyFinder final : public sql::RowLockObserver {
+ public:
+  void record_row_lock(const sql::Table& /*table*/, ByteSpan /*key*/,
+                       sql::LockStrength /*strength*/) override {}
+  void record_unique_key(const sql::Table& table, const TreeId& tree, ByteSpan key,
+                         sql::UniqueKeyAccess access) override {
+    if (access != sql::UniqueKeyAccess::kDuplicate) return;
+    last_table.name = table.name;
+    last_table.tree = table.tree;
+    last_key = {key_bytes_.assign(key), sql::get_lock_strength(access), tree.stamp};
+  }
+
+  sql::Table last_table;  // Only its name and tree, since the plan of a routine may not outlive the run.
+  std::optional<LockRowsArguments::Row> last_key;
+
+ private:
+  Bytes key_bytes_;
+};
 
 }  // namespace
 
@@ -39,6 +66,24 @@ SnapshotExecution::~SnapshotExecution() {
   generator_.reset();
   std::vector<std::unique_ptr<sql::Executor>>& idle_executors = context_.environment.idle_executors;
   if (idle_executors.size() < kMaxIdleExecutorCount) idle_executors.push_back(std::move(executor_));
+}
+
+void SnapshotExecution::report_row_locks(sql::RowLockObserver& observer) {
+  transaction_.snapshot.pin_snapshot();
+  const RunContext& run = transaction_.snapshot.get_run();
+  SavepointPages overlay(run);
+  sql::ExecutionContext execution_context = make_execution_context();
+  execution_context.lock_observer = &observer;
+  DiscardingSink sink;
+  trial_pages_ = &overlay;
+  const size_t sequence_position = context_.sequences.mark_position();
+  std::optional<sql::SqlError> error = capture_statement_error([&] {
+    executor_->execute_plan(plan_, transaction_.program.get_parameters(request_.parameters),
+                            overlay.wrap_run(run), execution_context, sink);
+  });
+  trial_pages_ = nullptr;
+  context_.sequences.return_values(sequence_position);
+  if (error && !is_data_dependent(*error)) throw std::move(*error);
 }
 
 void SnapshotExecution::start_without_fetch() {
@@ -67,14 +112,20 @@ bool SnapshotExecution::fetch_rows(uint64_t row_limit) {
   const bool is_suspended = generator_ ? generator_->advance_body() : fetch_buffered_rows();
   transaction_.snapshot.confirm_reads();
   log_result(StatementAction::kVerify, is_suspended ? sent_row_count_ : 0);
+  if (consume_row_) return !is_suspended;
   if (is_suspended) {
     append_message(BackendMessage::kPortalSuspended, {}, context_.output);
     return false;
   }
-  if (is_copy) append_message(BackendMessage::kCopyDone, {}, context_.output);
+  if (is_copy) append_copy_out_end(plan_, fetched_row_count_, context_.output);
   append_command_complete(*request_.statement, plan_.returns_rows ? fetched_row_count_ : result_row_count_,
                           context_.output);
   return true;
+}
+
+bool SnapshotExecution::fetch_cursor_rows(uint64_t row_limit, std::function<void(ByteSpan)> consume_row) {
+  consume_row_ = std::move(consume_row);
+  return fetch_rows(row_limit);
 }
 
 void SnapshotExecution::start_result() {
@@ -110,19 +161,65 @@ void SnapshotExecution::start_execution() {
     return;
   }
   is_buffering_ = row_limit_ != 0;
-  if (request_.statement->is_write) transaction_.snapshot.prepare_undo(transaction_.state.savepoint.get());
-  result_row_count_ = execute_plan(parameters, transaction_.snapshot.get_run());
+  result_row_count_ = request_.statement->is_write
+                          ? execute_write()
+                          : execute_plan(parameters, transaction_.snapshot.get_run());
+}
+
+uint64_t SnapshotExecution::execute_write() {
+  const sql::RandomSource first_random = random_;
+  const size_t output_size = context_.output.size();
+  const uint64_t flush_count = context_.flush_count;
+  while (true) {
+    transaction_.snapshot.prepare_undo(transaction_.state.savepoint.get());
+    DuplicateKeyFinder finder;
+    uint64_t row_count = 0;
+    std::optional<sql::SqlError> error = capture_statement_error([&] {
+      row_count = run_executor(transaction_.program.get_parameters(request_.parameters),
+                               transaction_.snapshot.get_run(), &finder);
+    });
+    if (!error) return row_count;
+    const bool can_repeat =
+        !log_index_ && context_.flush_count == flush_count && !context_.has_discarded_rows;
+    if (error->code != sqlstate::kUniqueViolation || !finder.last_key || !can_repeat ||
+        !transaction_.wait_for_unique_key(plan_, finder.last_table, *finder.last_key)) {
+      log_error(*error);
+      throw std::move(*error);
+    }
+    context_.output.resize(output_size);
+    buffered_rows_.clear();
+    digest_ = {};
+    fetched_row_count_ = sent_row_count_ = 0;
+    random_ = first_random;
+    sequences_.restart_answers();
+  }
+}
+
+sql::ExecutionContext SnapshotExecution::make_execution_context() {
+  return {.transaction_time = transaction_.state.start_time,
+          .time_zone = time_zone_,
+          .origin = context_.environment.settings.origin,
+          .row_sequence = transaction_.state.row_sequence,
+          .branch = transaction_.program.get_branch(),
+          .session = this,
+          .random = plan_.random_call_count > 0 ? &random_ : nullptr,
+          .copied_row_count = result_row_count_,
+          .literal_time_zone = request_.find_literal_time_zone(),
+          .sequences = &sequences_,
+          .role_id = transaction_.program.get_role_id(request_)};
 }
 
 uint64_t SnapshotExecution::execute_plan(ByteSpan parameters, const RunContext& run) try {
-  sql::ExecutionContext execution_context{.transaction_time = transaction_.state.start_time,
-                                          .time_zone = time_zone_,
-                                          .origin = context_.environment.settings.origin,
-                                          .row_sequence = transaction_.state.row_sequence,
-                                          .session = this,
-                                          .random = plan_.random_call_count > 0 ? &random_ : nullptr,
-                                          .copied_row_count = result_row_count_,
-                                          .literal_time_zone = request_.find_literal_time_zone()};
+  return run_executor(parameters, run, nullptr);
+} catch (const sql::SqlError& error) {
+  log_error(error);
+  throw;
+}
+
+uint64_t SnapshotExecution::run_executor(ByteSpan parameters, const RunContext& run,
+                                         sql::RowLockObserver* observer) {
+  sql::ExecutionContext execution_context = make_execution_context();
+  execution_context.lock_observer = observer;
   const uint64_t row_count = executor_->execute_plan(plan_, parameters, run, execution_context, *this);
   if (request_.statement->is_write) {
     transaction_.state.row_sequence = execution_context.row_sequence;
@@ -131,9 +228,6 @@ uint64_t SnapshotExecution::execute_plan(ByteSpan parameters, const RunContext& 
     transaction_.charge_memory();
   }
   return row_count;
-} catch (const sql::SqlError& error) {
-  log_error(error);
-  throw;
 }
 
 void SnapshotExecution::write_row(std::span<const sql::Value> values) {
@@ -169,8 +263,13 @@ bool SnapshotExecution::fetch_buffered_rows() {
 
 void SnapshotExecution::finish_row(size_t row_offset) {
   if (transaction_.may_commit_writes()) digest_.add_metered_row(ByteSpan(context_.output).substr(row_offset));
-  ++fetched_row_count_;
+  if (fetched_row_count_++ == 0 && plan_.kind == sql::StatementKind::kCopyTo)
+    insert_binary_copy_header(plan_, row_offset, context_.output);
   ++sent_row_count_;
+  if (consume_row_) {
+    consume_row_(ByteSpan(context_.output).substr(row_offset));
+    return context_.output.resize(row_offset);
+  }
   if (!context_.is_output_full()) return;
   if (context_.has_discarded_rows || (context_.may_discard_rows && transaction_.may_commit_writes())) {
     context_.has_discarded_rows = true;
@@ -189,8 +288,10 @@ LoggedStatement& SnapshotExecution::get_logged_statement() {
     log_index_ = transaction_.program.add_statement(request_);
   }
   LoggedStatement& logged = transaction_.program.get_statement(*log_index_);
-  if (plan_.uses_session_functions || answers_)
-    transaction_.program.set_session_answers(logged, encode_value(get_answers()));
+  if (!request_.sequence_values.empty())
+    transaction_.program.set_sequence_values(logged, request_.sequence_values);
+  if (plan_.uses_session_functions || plan_.calls_stored_function || answers_)
+    transaction_.program.set_statement_inputs(logged, encode_value(get_answers()));
   return logged;
 }
 
@@ -222,6 +323,13 @@ void SnapshotExecution::log_error(const sql::SqlError& error) {
 void SnapshotExecution::copy_rows_from_client() {
   transaction_.snapshot.pin_snapshot();
   transaction_.snapshot.prepare_undo(transaction_.state.savepoint.get());
+  if (transaction_.may_commit_after_error()) {
+    // An error of CopyParser depends on the column types, which the commit must therefore verify.
+    transaction_.program.remove_last_description(request_);
+    LoggedStatement description = request_;
+    description.action = StatementAction::kDescribe;
+    transaction_.program.add_statement(std::move(description));
+  }
   transfer_copy_data(true);
   finish_copy();
 }
@@ -246,17 +354,23 @@ LoggedStatement SnapshotExecution::receive_copy_data() {
 
 void SnapshotExecution::transfer_copy_data(bool is_executed) {
   transaction_.snapshot.confirm_reads();
-  append_copy_response(BackendMessage::kCopyInResponse, plan_.columns.size(), context_.output);
+  append_copy_response(BackendMessage::kCopyInResponse, plan_, context_.output);
   context_.flush_output();
   ProgramBuilder& program = transaction_.program;
   sql::CopyParser parser(request_.plan, time_zone_);
   request_.parameters = program.append_parameters([](Bytes& /*buffer*/) {});
   ParameterRange batch = request_.parameters;
+  ByteSpan unparsed_data;
   for (bool is_done = false; !is_done;) {
-    const std::optional<ByteSpan> data = context_.client.read_copy_data();
-    is_done = !data;
+    if (unparsed_data.empty()) {
+      const std::optional<ByteSpan> data = context_.client.read_copy_data();
+      is_done = !data;
+      unparsed_data = data.value_or(ByteSpan());
+    }
+    const ByteSpan chunk = unparsed_data.substr(0, kMaxCopyChunkSize);
+    unparsed_data.remove_prefix(chunk.size());
     const ParameterRange rows = program.append_parameters(
-        [&](Bytes& buffer) { is_done ? parser.finish_data(buffer) : parser.parse_data(*data, buffer); });
+        [&](Bytes& buffer) { is_done ? parser.finish_data(buffer) : parser.parse_data(chunk, buffer); });
     request_.parameters.size += rows.size;
     batch.size += rows.size;
     if (!is_done) program.reserve_parameters([this] { context_.yield_to_other_sessions(); });
@@ -271,11 +385,12 @@ void SnapshotExecution::transfer_copy_data(bool is_executed) {
 
 void SnapshotExecution::check_for_interrupt() {
   context_.yield_to_other_sessions();
-  if (transaction_.snapshot.get_changed_page_count() > kMaxRecordSize / kPageSize) {
+  const size_t trial_page_count = trial_pages_ != nullptr ? trial_pages_->get_page_count() : 0;
+  if (transaction_.snapshot.get_changed_page_count() + trial_page_count > kMaxRecordSize / kPageSize) {
     sql::throw_error(sqlstate::kProgramLimitExceeded,
                      "the pages that the transaction changes exceed {} bytes", kMaxRecordSize);
   }
-  transaction_.charge_memory();
+  transaction_.charge_memory(trial_page_count * kPageSize);
 }
 
 void SnapshotExecution::report_notice(std::string_view code, std::string_view message) {
@@ -286,7 +401,7 @@ void SnapshotExecution::report_notice(std::string_view code, std::string_view me
   if (context_.are_notices_enabled()) context_.output.append(notice);
 }
 
-SessionAnswers& SnapshotExecution::get_answers() {
+StatementInputs& SnapshotExecution::get_answers() {
   if (!answers_) {
     answers_ = {.current_scn = plan_.reads_table ? transaction_.snapshot.pin_snapshot() : Scn{},
                 .last_commit_scn = get_last_commit_scn(),
@@ -316,7 +431,7 @@ auto SnapshotExecution::record_call(Bytes request, Function&& function) {
   const size_t output_size = context_.output.size();
   auto result = function();
   if (transaction_.may_commit_writes() && recorded_calls_size_ < kMaxRecordedCallsSize) {
-    SessionAnswers::Call call{std::move(request), encode_value(result), context_.output.substr(output_size)};
+    StatementInputs::Call call{std::move(request), encode_value(result), context_.output.substr(output_size)};
     recorded_calls_size_ += sizeof(call) + call.request.size() + call.result.size() + call.warnings.size();
     recorded_calls_memory_.set_size(recorded_calls_size_);
     get_answers().calls.push_back(std::move(call));
@@ -353,7 +468,10 @@ bool SnapshotExecution::signal_session(int32_t process_id, sql::SessionSignal si
                      [&] { return send_session_signal(context_, process_id, signal); });
 }
 
-std::string SnapshotExecution::get_user_name() { return context_.identity.user_name; }
+std::string SnapshotExecution::get_user_name() {
+  return context_.variables.get_values().assumed_role_id ? context_.variables.get_text("role")
+                                                         : context_.identity.user_name;
+}
 
 std::string SnapshotExecution::get_database_name() { return context_.identity.database_name; }
 
@@ -362,8 +480,8 @@ std::string SnapshotExecution::get_setting(std::string_view name) {
     return record_call(encode_session_call(SessionCallKind::kGetSetting, name),
                        [&] { return transaction_.get_setting(name); });
   }
-  std::vector<SessionAnswers::Setting>& settings = get_answers().settings;
-  const auto found = std::ranges::find(settings, name, &SessionAnswers::Setting::name);
+  std::vector<StatementInputs::Setting>& settings = get_answers().settings;
+  const auto found = std::ranges::find(settings, name, &StatementInputs::Setting::name);
   if (found != settings.end()) return found->value;
   is_accessing_setting_ = true;
   settings.push_back({std::string(name), transaction_.get_setting(name)});
@@ -385,11 +503,25 @@ void SnapshotExecution::change_setting(std::string_view name, std::optional<std:
 }
 
 std::optional<sql::TimeZone> SnapshotExecution::resolve_time_zone(std::string_view name) {
-  std::vector<SessionAnswers::TimeZoneVersion>& versions = get_answers().time_zones;
+  std::vector<StatementInputs::TimeZoneVersion>& versions = get_answers().time_zones;
   sql::add_current_cost(versions.size() * sql::WorkMeter::kOperandCost);
-  const auto found = std::ranges::find(versions, name, &SessionAnswers::TimeZoneVersion::requested_name);
+  const auto found = std::ranges::find(versions, name, &StatementInputs::TimeZoneVersion::requested_name);
   if (found != versions.end()) return sql::find_time_zone_version(found->name, found->checksum);
   return get_answers().add_time_zone(name);
+}
+
+int64_t SnapshotExecution::take_next_value(uint64_t sequence_id, ByteSpan sequence) {
+  if (transaction_.state.is_read_only)
+    sql::throw_error(sqlstate::kReadOnlyTransaction, "cannot execute nextval() in a read-only transaction");
+  // A writer cannot repeat an error of a reservation.
+  is_accessing_setting_ = true;
+  const int64_t value = context_.sequences.take_next_value(sequence_id, sequence);
+  is_accessing_setting_ = false;
+  return value;
+}
+
+std::optional<int64_t> SnapshotExecution::find_current_value(uint64_t sequence_id) {
+  return context_.sequences.find_current_value(sequence_id);
 }
 
 }  // namespace redoguard

@@ -8,7 +8,7 @@ namespace redoguard {
 
 // Runs one planned statement on the transaction's snapshot, appends its confirmed responses to the output,
 // and logs it with the digest of what the client was given. Methods may wait, and throw sql::SqlError.
-class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
+class SnapshotExecution final : sql::RowSink, sql::SessionFunctions, sql::SequenceSource {
  public:
   // A logged result that is at the end of the output, and of which nothing has been sent.
   struct UnsentResult {
@@ -21,11 +21,16 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   SnapshotExecution(SessionContext& context, Transaction& transaction, LoggedStatement request);
   ~SnapshotExecution() override;
 
+  // Runs the statement without any effect or output, for the rows that it locks up to its end or its first
+  // data-dependent error. No other method may be called afterwards.
+  void report_row_locks(sql::RowLockObserver& observer);
   // Fixes the result of a SELECT, so that fetch_rows does not see the later writes of the transaction.
   void start_without_fetch();
   // Appends up to `row_limit` rows (0 is all). Returns true after CommandComplete, false after
   // PortalSuspended.
   bool fetch_rows(uint64_t row_limit);
+  // Like fetch_rows, but passes each DataRow to `consume_row`, and appends nothing but notices.
+  bool fetch_cursor_rows(uint64_t row_limit, std::function<void(ByteSpan)> consume_row);
   // Runs COPY FROM STDIN.
   void copy_rows_from_client();
   // Receives the data of COPY FROM STDIN without running it, and returns the statement for a program.
@@ -41,7 +46,12 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   bool fetch_buffered_rows();
   void transfer_copy_data(bool is_executed);
   void finish_copy();
+  [[nodiscard]] sql::ExecutionContext make_execution_context();
+  // Logs the error that it throws.
   uint64_t execute_plan(ByteSpan parameters, const RunContext& run);
+  uint64_t run_executor(ByteSpan parameters, const RunContext& run, sql::RowLockObserver* observer);
+  // Runs a write, and repeats it after each wait for a duplicate key.
+  uint64_t execute_write();
   // Accounts for the row at `row_offset` of the output.
   void finish_row(size_t row_offset);
   [[nodiscard]] bool is_fetch_complete() const { return row_limit_ != 0 && fetched_row_count_ == row_limit_; }
@@ -49,8 +59,8 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   void log_result(StatementAction action, uint64_t row_limit);
   void log_error(const sql::SqlError& error);
   LoggedStatement& get_logged_statement();
-  SessionAnswers& get_answers();
-  // Returns the result of `function`, and adds it to SessionAnswers::calls.
+  StatementInputs& get_answers();
+  // Returns the result of `function`, and adds it to StatementInputs::calls.
   template <typename Function>
   auto record_call(Bytes request, Function&& function);
   // Throws 0A000 if a commit may run the statement again, because a writer has no access to sessions.
@@ -72,6 +82,8 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   std::string get_setting(std::string_view name) override;
   void change_setting(std::string_view name, std::optional<std::string_view> value, bool is_local) override;
   std::optional<sql::TimeZone> resolve_time_zone(std::string_view name) override;
+  int64_t take_next_value(uint64_t sequence_id, ByteSpan sequence) override;
+  std::optional<int64_t> find_current_value(uint64_t sequence_id) override;
 
   SessionContext& context_;
   Transaction& transaction_;
@@ -79,12 +91,14 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   const sql::Plan& plan_;
   const sql::TimeZone time_zone_;
   std::unique_ptr<sql::Executor> executor_;
+  const SavepointPages* trial_pages_ = nullptr;  // During report_row_locks.
   std::optional<size_t> log_index_;
   size_t result_offset_ = 0;
   uint64_t result_flush_count_ = 0;
   ResultDigest digest_;
   sql::RandomSource random_;
-  std::optional<SessionAnswers> answers_;
+  StatementSequences sequences_{request_.sequence_values, this};
+  std::optional<StatementInputs> answers_;
   std::optional<sql::SqlError> start_error_;  // Of start_without_fetch; the first fetch reports it.
   bool is_started_ = false;
   bool may_need_replacement_ = false;  // The result depends on the snapshot's SCN, or lacks discarded rows.
@@ -102,6 +116,7 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions {
   SessionMemory::Reservation buffer_memory_{context_.memory};
   size_t buffered_row_offset_ = 0;
   MemoryCharge stack_charge_{context_.environment.portal_stack_budget};
+  std::function<void(ByteSpan)> consume_row_;  // Valid during fetch_cursor_rows.
   std::unique_ptr<Generator> generator_;
 };
 

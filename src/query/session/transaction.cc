@@ -3,12 +3,14 @@
 #include <absl/strings/ascii.h>
 
 #include "query/session/errors.h"
+#include "query/session/session_roles.h"
 
 namespace redoguard {
 
 Transaction::Transaction(SessionContext& context)
     : snapshot(context),
-      program(context.environment.settings.max_program_size, sql::generate_random_seed()),
+      program(context.environment.settings.max_program_size, sql::generate_random_seed(),
+              {context.identity.user_name, context.identity.role_id}),
       context_(context),
       charge_(context.environment.transaction_budget) {}
 
@@ -18,7 +20,9 @@ void Transaction::ensure_started() {
   state = {.block = TransactionBlock::kImplicit,
            .is_read_only = context_.is_on_standby || context_.variables.get_values().is_read_only_by_default,
            .is_on_standby = context_.is_on_standby,
-           .start_time = get_wall_time()};
+           .start_time = get_wall_time(),
+           .monotonic_start_time = TimePoint::clock::now()};
+  program.set_branch(context_.branch);
   context_.variables.refresh_time_zone(state.start_time);
 }
 
@@ -37,8 +41,8 @@ void Transaction::admit_statement(const sql::Statement& statement) {
   context_.check_user();
   if (state.is_read_only && (statement.is_write || statement.locks_rows)) {
     const std::string_view command = statement.kind == sql::StatementKind::kInsert ? "INSERT"
-                                     : statement.locks_rows                        ? "SELECT FOR UPDATE"
-                                                            : std::string_view(statement.command_tag);
+                                     : !statement.is_write                         ? "SELECT FOR UPDATE"
+                                                           : std::string_view(statement.command_tag);
     const std::string_view detail = state.is_on_standby                   ? "This site is a standby."
                                     : context_.identity.is_read_only_user ? "The user is read-only."
                                                                           : "";
@@ -47,11 +51,13 @@ void Transaction::admit_statement(const sql::Statement& statement) {
                         std::string(detail));
   }
   if (statement.kind >= sql::StatementKind::kCreateTable) {
-    if (!context_.identity.is_administrator) {
+    // The execution checks the rights of a role.
+    if (!context_.identity.is_administrator && context_.identity.role_id == sql::kAdministratorRoleId) {
       sql::throw_error(sqlstate::kInsufficientPrivilege,
                        R"(permission denied for {}: user "{}" can only change rows)", statement.command_tag,
                        context_.identity.user_name);
     }
+    check_role_setting(statement, context_.variables);
     state.has_schema_change = true;
   }
   if (statement.is_concurrent && (state.block != TransactionBlock::kImplicit || state.has_statement)) {
@@ -60,6 +66,10 @@ void Transaction::admit_statement(const sql::Statement& statement) {
   }
   state.has_statement = true;
   state.has_write |= statement.is_write;
+  state.has_locking_statement |= statement.locks_rows;
+  if (statement.is_write && !statement.locks_rows)
+    state.commit_lock_timeout =
+        get_shorter_timeout(state.commit_lock_timeout, context_.variables.get_values().lock_timeout);
 }
 
 void Transaction::set_read_only(bool is_read_only) {
@@ -82,7 +92,10 @@ void Transaction::set_read_only(bool is_read_only) {
 
 void Transaction::set_isolation_level(std::string_view level) {
   const std::string_view parsed_level = parse_isolation_level("transaction_isolation", level);
-  if ((state.has_statement || state.savepoint) && parsed_level != get_setting("transaction_isolation")) {
+  std::string_view previous_level = state.isolation_level;
+  if (previous_level.empty()) previous_level = context_.variables.get_text("default_transaction_isolation");
+  if ((state.has_statement || state.savepoint) && parsed_level != previous_level &&
+      parsed_level != kProvidedIsolationLevel) {
     sql::throw_error(sqlstate::kActiveTransaction,
                      "SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint");
   }
@@ -93,9 +106,9 @@ std::string Transaction::get_setting(std::string_view name) const {
   const std::string lower_name = absl::AsciiStrToLower({name.data(), name.size()});
   if (lower_name == "transaction_read_only") return state.is_read_only ? "on" : "off";
   if (lower_name == "in_hot_standby") return state.is_on_standby ? "on" : "off";
-  if (lower_name != "transaction_isolation") return context_.variables.get_text(name);
-  if (!state.isolation_level.empty()) return std::string(state.isolation_level);
-  return context_.variables.get_text("default_transaction_isolation");
+  if (lower_name == "transaction_isolation" || lower_name == "default_transaction_isolation")
+    return std::string(kProvidedIsolationLevel);
+  return context_.variables.get_text(name);
 }
 
 void Transaction::create_savepoint(std::string_view name) {
@@ -133,7 +146,7 @@ void Transaction::roll_back_to_savepoint(const SavepointPointer& savepoint) {
     program.mark_rolled_back(savepoint->statement_count);
     snapshot.undo_changes(*savepoint);
     // The next statement on the snapshot then replays the program.
-    state.is_previewed |= savepoint->statement_count < replayed_statement_count;
+    state.needs_replay |= savepoint->statement_count < replayed_statement_count;
   }
   context_.variables.roll_back_to(savepoint->variables);
   state.block = TransactionBlock::kExplicit;
@@ -142,9 +155,10 @@ void Transaction::roll_back_to_savepoint(const SavepointPointer& savepoint) {
   state.savepoint = savepoint;
 }
 
-void Transaction::charge_memory() {
+void Transaction::charge_memory(size_t additional_size) {
   const size_t savepoints_size = state.savepoint ? state.savepoint->memory_size : 0;
-  if (charge_.set_size(program.get_size() + savepoints_size + snapshot.get_changed_page_count() * kPageSize))
+  if (charge_.set_size(program.get_size() + savepoints_size + additional_size +
+                       snapshot.get_changed_page_count() * kPageSize))
     return;
   sql::throw_error(sqlstate::kOutOfMemory, "the large transactions of all connections exceed {} bytes",
                    charge_.get_limit());

@@ -1,9 +1,13 @@
 #pragma once
 
+#include "query/program/lock_rows_program.h"
 #include "query/program/program_builder.h"
 #include "query/session/transaction_snapshot.h"
 
 namespace redoguard {
+
+// Every requested level runs, and is reported, as this one.
+inline constexpr std::string_view kProvidedIsolationLevel = "serializable";
 
 enum class TransactionBlock : uint8_t {
   kIdle,
@@ -12,6 +16,11 @@ enum class TransactionBlock : uint8_t {
   kFailed,  // Only COMMIT, ROLLBACK and ROLLBACK TO are accepted.
 };
 
+// A timeout of 0 is no limit.
+[[nodiscard]] inline Duration get_shorter_timeout(Duration left, Duration right) {
+  return left == 0s || right == 0s ? std::max(left, right) : std::min(left, right);
+}
+
 struct TransactionState {
   TransactionBlock block = TransactionBlock::kIdle;
   bool is_read_only = false;
@@ -19,12 +28,16 @@ struct TransactionState {
   bool has_statement = false;
   bool has_write = false;
   bool has_schema_change = false;
-  bool is_ending = false;     // The current statement is the last one of an implicit transaction.
-  bool is_previewed = false;  // The statements last ran in a preview, so the snapshot lacks their changes.
-  std::string_view isolation_level;  // Empty for the default. Every level runs as serializable.
+  bool has_locking_statement = false;
+  bool is_ending = false;  // The current statement is the last one of an implicit transaction.
+  bool needs_replay =
+      false;  // The statements last ran in a locking read, so the snapshot lacks their changes.
+  std::string_view isolation_level;  // The requested one; empty for the default.
   WallTime start_time{};
+  TimePoint monotonic_start_time{};
   uint32_t row_sequence = 0;
-  SavepointPointer savepoint;  // The innermost one.
+  Duration commit_lock_timeout{};  // The shortest lock_timeout of the writes that wait at the commit, or 0.
+  SavepointPointer savepoint;      // The innermost one.
 };
 
 // The current transaction of a session. Methods throw sql::SqlError.
@@ -46,13 +59,19 @@ class Transaction {
     return state.has_write || !(state.is_read_only || state.is_ending) ||
            (state.savepoint && state.savepoint->restores_read_write_mode);
   }
-  // Whether a commit, a preview or a new snapshot may have to verify the logged statements.
-  [[nodiscard]] bool needs_statement_log() const { return may_commit_writes() || state.is_previewed; }
+  // Whether a commit, a locking read or a new snapshot may have to verify the logged statements.
+  [[nodiscard]] bool needs_statement_log() const {
+    return may_commit_writes() || state.needs_replay || state.has_locking_statement;
+  }
   // Whether the transaction may commit writes although the next statement fails.
   [[nodiscard]] bool may_commit_after_error() const { return state.savepoint && may_commit_writes(); }
   // As SHOW; also knows the variables that describe the transaction.
   [[nodiscard]] std::string get_setting(std::string_view name) const;
 
+  // Of the innermost savepoint, or 0.
+  [[nodiscard]] uint64_t get_savepoint_number() const {
+    return state.savepoint ? state.savepoint->number : 0;
+  }
   void create_savepoint(std::string_view name);
   // These throw 3B001 for an unknown `name`.
   [[nodiscard]] SavepointPointer get_savepoint(std::string_view name) const;
@@ -61,7 +80,7 @@ class Transaction {
   void roll_back_to_savepoint(const SavepointPointer& savepoint);
 
   // Accounts for the program and the changed pages; throws 53200 if all transactions together are too large.
-  void charge_memory();
+  void charge_memory(size_t additional_size = 0);
   // Discards the statements, snapshot and private pages.
   void reset_transaction(TransactionBlock next_block);
 
@@ -70,6 +89,9 @@ class Transaction {
   ProgramBuilder program;
   uint64_t last_savepoint_number = 0;
   size_t replayed_statement_count = 0;  // These have changed the snapshot without prepare_undo.
+  // Called when a statement fails on the snapshot because of a duplicate key. Returns true if it has waited
+  // for that key, and the statement must run again on the new snapshot.
+  std::function<bool(const sql::Plan&, const sql::Table&, const LockRowsArguments::Row&)> wait_for_unique_key;
 
  private:
   SessionContext& context_;

@@ -34,6 +34,7 @@ void TransactionCoordinator::begin_step(uint64_t position) {
   context_.completed_output_size = context_.output.size();
   step_portal_change_count_ = portals.get_change_count();
   step_position_ = position;
+  if (context_.renew_locks) context_.renew_locks();
   if (mode_ == Mode::kBetweenRounds) begin_round(position);
   step_start_time_.reset();
   if (context_.variables.get_values().statement_timeout != 0s && is_deferring() && !has_postponed_commits() &&
@@ -66,7 +67,11 @@ void TransactionCoordinator::end_step() {
         portal.suspended_execution.reset();
         portal.has_failed = true;
       });
-  if (is_deferring() && context_.output.size() > kMaxProgramOutputSize && !stop_deferring()) return;
+  is_output_over_budget_ =
+      context_.output.size() > MemoryBudget::kMaxUnchargedSize && !context_.try_charge_output();
+  if (is_deferring() && !is_rewind_pending_ &&
+      (context_.output.size() > kMaxProgramOutputSize || is_output_over_budget_) && !stop_deferring())
+    return;
   context_.completed_output_size = context_.output.size();
   // Beside the rows that it keeps, held output has room for the other responses.
   const size_t max_output_size = context_.flush_threshold * (context_.may_discard_rows ? 2 : 1);
@@ -78,6 +83,12 @@ void TransactionCoordinator::end_step() {
     prepared_statements.forget_changes();
     portals.forget_changes();
   }
+}
+
+size_t TransactionCoordinator::get_retained_state_size() const {
+  return prepared_statements.get_undo_log_size() + portals.get_undo_log_size() +
+         gaps_.size() * sizeof(ResponseSlot) + unsent_results_.size() * sizeof(ReplaceableResult) +
+         (is_output_over_budget_ ? context_.output.capacity() : 0);
 }
 
 void TransactionCoordinator::check_shared_timeout() {
@@ -96,7 +107,7 @@ void TransactionCoordinator::check_shared_timeout() {
 void TransactionCoordinator::defer_statement(LoggedStatement statement) {
   ProgramBuilder& program = transaction.program;
   const bool has_result = statement.action == StatementAction::kReport;
-  statement.reserves_rows = has_result && submitter_.should_reserve_rows(*statement.statement);
+  statement.reserves_rows = has_result && lock_owner_.should_reserve_rows(*statement.statement);
   statement.time_offset = transaction.state.start_time - group_.get_start_time(transaction.state.start_time);
   has_deferred_schema_change_ |= statement.statement->kind >= sql::StatementKind::kCreateTable;
   // A rewind could not restore a replaced statement of an earlier round.
@@ -108,8 +119,8 @@ void TransactionCoordinator::defer_statement(LoggedStatement statement) {
   has_mixed_timeouts_ |= gaps_.back().statement_timeout != gaps_.front().statement_timeout;
 }
 
-OutputGap TransactionCoordinator::make_gap(size_t statement_index, size_t output_offset,
-                                           uint64_t row_limit) const {
+ResponseSlot TransactionCoordinator::make_gap(size_t statement_index, size_t output_offset,
+                                              uint64_t row_limit) const {
   // The messages of a schema change are notices.
   const bool has_notices = transaction.program.get_statements()[statement_index].statement->kind >=
                            sql::StatementKind::kCreateTable;
@@ -119,6 +130,7 @@ OutputGap TransactionCoordinator::make_gap(size_t statement_index, size_t output
           prepared_statements.get_change_count(),
           portals.get_change_count(),
           context_.variables.get_values().statement_timeout,
+          context_.variables.get_values().lock_timeout,
           transaction.state.block,
           transaction.state.savepoint != nullptr,
           has_notices && !context_.are_notices_enabled(),
@@ -127,18 +139,18 @@ OutputGap TransactionCoordinator::make_gap(size_t statement_index, size_t output
 
 bool TransactionCoordinator::stop_deferring() {
   if (context_.has_discarded_rows) {
-    rewind_round(Mode::kOnSnapshot);
+    restart_command_batch(Mode::kOnSnapshot);
     context_.stop_holding_output();
     return false;
   }
   if (!is_deferring()) return true;
   if (has_postponed_commits()) {
     group_.exclude_current_transaction();
-    rewind_round(Mode::kDeferring);
+    restart_command_batch(Mode::kDeferring);
     return false;
   }
   if (has_deferred_statement_) {
-    rewind_round(Mode::kOnSnapshot);
+    restart_command_batch(Mode::kOnSnapshot);
     return false;
   }
   mode_ = Mode::kOnSnapshot;
@@ -150,6 +162,12 @@ bool TransactionCoordinator::stop_deferring_and_hold_output() {
   if (is_whole_transaction() && !has_postponed_commits() && transaction.may_commit_writes())
     context_.hold_output(true);
   return stop_deferring();
+}
+
+void TransactionCoordinator::repeat_failed_round(const sql::SqlError& error) {
+  TransactionSnapshot::SavedSnapshot snapshot = transaction.snapshot.save_snapshot();
+  if (!stop_deferring() && is_data_dependent(error))
+    transaction.snapshot.restore_snapshot(std::move(snapshot));
 }
 
 bool TransactionCoordinator::release_input() {
@@ -167,7 +185,7 @@ void TransactionCoordinator::reset_deferral() {
   deferral_duration_ = {};
 }
 
-void TransactionCoordinator::rewind_round(Mode next_mode) {
+void TransactionCoordinator::restart_command_batch(Mode next_mode) {
   REDOGUARD_CHECK(can_rewind() && !has_postponed_commits());
   // A step on the snapshot changes the pages, log entries and portals of earlier rounds, which nothing
   // restores.
@@ -183,7 +201,8 @@ void TransactionCoordinator::rewind_round(Mode next_mode) {
     transaction.snapshot.release_unpinned_snapshot();
   }
   context_.variables = rewind_point_->variables;
-  context_.delivered_signals.rewind_round();
+  context_.delivered_signals.restart_command_batch();
+  context_.sequences.return_values();
   context_.output.resize(rewind_point_->output_size);
   context_.has_discarded_rows = false;
   context_.completed_output_size = context_.output.size();
@@ -196,7 +215,7 @@ void TransactionCoordinator::rewind_round(Mode next_mode) {
 }
 
 void TransactionCoordinator::repeat_on_snapshot() {
-  rewind_round(Mode::kOnSnapshot);
+  restart_command_batch(Mode::kOnSnapshot);
   context_.hold_output(is_whole_transaction());
 }
 
@@ -209,7 +228,7 @@ bool TransactionCoordinator::should_postpone_commit() {
 }
 
 void TransactionCoordinator::postpone_commit() {
-  group_.postpone_commit(transaction.state.start_time, gaps_.size());
+  group_.postpone_commit(transaction.state.start_time, transaction.state.monotonic_start_time, gaps_.size());
   context_.variables.commit_changes();
   portals.clear_entries();
   transaction.state = {};
@@ -225,12 +244,20 @@ CommitResult TransactionCoordinator::submit_commit() {
                                                   : context_.variables.get_values().statement_timeout;
   context_.start_timer(
       timeout,
-      repeats_statements ? std::max<Duration>(get_wall_time() - start_time, 0s) : -deferral_duration_,
+      repeats_statements
+          ? TimePoint::clock::now() - group_.get_start_time(transaction.state.monotonic_start_time)
+          : -deferral_duration_,
       has_postponed_commits() ? TimePoint::clock::now() + TransactionGroup::kMaxExecutionDelay : kNoDeadline);
   if (has_deferred_schema_change_ && transaction.state.block == TransactionBlock::kImplicit &&
       can_change_online(transaction.program))
     return run_online_schema_change(context_, submitter_, transaction.program, start_time);
-  return submitter_.submit_commit(transaction.program, start_time, result_mode_);
+  Duration lock_timeout = get_shorter_timeout(transaction.state.commit_lock_timeout,
+                                              context_.variables.get_values().lock_timeout);
+  if (transaction.state.has_locking_statement)
+    lock_timeout = get_shorter_timeout(lock_timeout, get_deferred_lock_timeout());
+  const bool enables_calls =
+      is_deferring() && result_mode_ == ResultMode::kMessages && !transaction.state.is_read_only;
+  return submitter_.submit_commit(transaction.program, start_time, lock_timeout, result_mode_, enables_calls);
 }
 
 bool TransactionCoordinator::split_group(const CommitResult& result) {
@@ -247,19 +274,26 @@ bool TransactionCoordinator::split_group(const CommitResult& result) {
   } else {
     group_.separate_transactions();
   }
-  rewind_round(Mode::kDeferring);
+  restart_command_batch(Mode::kDeferring);
   return true;
 }
 
 bool TransactionCoordinator::commit_without_write() {
-  const bool is_short_read = is_deferring() && short_read_deferral_id_ == deferral_id_;
-  if (!(is_short_read ? run_short_read() : stop_deferring())) return false;
+  const bool is_point_lookup = is_deferring() && point_lookup_deferral_id_ == deferral_id_;
+  if (!(is_point_lookup ? run_point_lookup() : stop_deferring())) return false;
   const TransactionState& state = transaction.state;
   if (state.block == TransactionBlock::kExplicit && !state.is_on_standby &&
-      (state.is_previewed || transaction.snapshot.is_pinned())) {
+      (state.needs_replay || transaction.snapshot.is_pinned())) {
     std::optional<sql::SqlError> error =
         capture_statement_error([&] { transaction.snapshot.confirm_lease(); });
     if (error) fail_round(std::move(*error), TransactionBlock::kIdle);
+  }
+  if (lock_owner_.has_locks()) {
+    bool had_locks = false;
+    std::optional<sql::SqlError> error =
+        capture_statement_error([&] { had_locks = submitter_.confirm_locks(ProgramKind::kCommit); });
+    if (error) fail_round(std::move(*error), TransactionBlock::kIdle);
+    if (!had_locks) return handle_lock_loss();
   }
   context_.variables.commit_changes();
   end_transaction(TransactionBlock::kIdle);
@@ -267,7 +301,7 @@ bool TransactionCoordinator::commit_without_write() {
 }
 
 bool TransactionCoordinator::commit_transaction() {
-  if (!transaction.state.has_write) return commit_without_write();
+  if (!transaction.state.has_write && !has_deferred_locking_statement()) return commit_without_write();
   if (context_.has_discarded_rows) return commit_with_discarded_rows();
   // A DROP TABLE is admitted on a full disk only in a program of its own.
   if (has_postponed_commits() && (has_deferred_schema_change_ || has_mixed_timeouts_))
@@ -295,7 +329,7 @@ bool TransactionCoordinator::commit_transaction() {
     case CommitOutcome::kRolledBack:
       return handle_program_output(result.output);
     case CommitOutcome::kCancelled:
-      fail_round({sqlstate::kQueryCanceled, result.output}, TransactionBlock::kIdle);
+      fail_round(make_cancellation_error(result.output), TransactionBlock::kIdle);
     case CommitOutcome::kUnavailable:
     case CommitOutcome::kValuesExpired:
       fail_commit(counters.refused_commit_count,
@@ -324,10 +358,11 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output) {
   Decoder decoder(program_output);
   OutputHeader header;
   decoder.read_value(header);
+  if (header.status == ProgramStatus::kLockLost) return handle_lock_loss();
   if (header.status == ProgramStatus::kOutputTooLarge) return handle_large_output();
   if (std::exchange(has_divided_results_, false)) {
     if (header.status == ProgramStatus::kCompleted)
-      return handle_program_output(divide_results(gaps_, program_output));
+      return handle_program_output(divide_results(gaps_, program_output, result_mode_));
     // Only a snapshot shows which fetch gets the error.
     if (header.status != ProgramStatus::kAborted) return handle_conflict(ProgramStatus::kConflict, {});
   }
@@ -356,7 +391,7 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output) {
   if (has_failed && !gaps_[header.result_count].has_savepoint) {
     group_.finish_group(false);
     // As if the steps after the failed statement had been skipped.
-    const OutputGap gap = gaps_[header.result_count];
+    const ResponseSlot gap = gaps_[header.result_count];
     context_.output.resize(gap.output_offset);
     insert_results(header.result_count, decoder, read_scn);
     prepared_statements.undo_changes(gap.prepared_change_count);
@@ -399,12 +434,25 @@ bool TransactionCoordinator::handle_conflict(ProgramStatus status, const Stateme
     if (can_replace_all_results()) return replace_unsent_results(ResultMode::kMessagesAtReadScn);
   }
   record_conflict(conflict);
-  if (is_whole_transaction() && ++retry_count_ <= kMaxRetryCount) {
-    // The client has seen nothing of this transaction.
-    rewind_round(Mode::kDeferring);
-    return false;
-  }
+  if (retry_transaction()) return false;
   fail_commit(counters.serialization_failure_count, make_serialization_failure());
+}
+
+bool TransactionCoordinator::handle_lock_loss() {
+  lock_owner_.record_conflict(transaction.state.start_time, transaction.state.monotonic_start_time, nullptr,
+                              {});
+  lock_owner_.release_locks();
+  if (retry_transaction()) return false;
+  fail_commit(context_.environment.counters.serialization_failure_count, make_lock_loss_error());
+}
+
+bool TransactionCoordinator::retry_transaction() {
+  if (!is_whole_transaction() || ++retry_count_ > kMaxRetryCount) return false;
+  context_.set_retry_deadline();
+  // Other locks stay, so that their rows cannot change again.
+  if (lock_owner_.has_lost_locks()) lock_owner_.release_locks();
+  restart_command_batch(Mode::kDeferring);
+  return true;
 }
 
 // The data is already converted to the previous column types, and the client sends it only once.
@@ -490,6 +538,9 @@ void TransactionCoordinator::roll_back_transaction(TransactionBlock next_block) 
     return;
   }
   context_.variables.roll_back_changes();
+  std::erase_if(held_cursors, [this](const auto& entry) {
+    return entry.second->held_rows->transaction_start_time == transaction.state.monotonic_start_time;
+  });
   end_transaction(next_block);
 }
 
@@ -499,12 +550,13 @@ void TransactionCoordinator::roll_back_to_savepoint(std::string_view name) {
   portals.remove_entries_if(
       [&](const Portal& portal) { return portal.last_savepoint_number >= savepoint->number; });
   transaction.roll_back_to_savepoint(savepoint);
-  previewed_rows_.clear();
+  submitter_.release_savepoint_locks(savepoint->number);
+  accessed_rows_.clear();
 }
 
 void TransactionCoordinator::end_transaction(TransactionBlock next_block) {
   record_transaction_end(context_, transaction);
-  submitter_.end_transaction(transaction.state.block == TransactionBlock::kExplicit);
+  lock_owner_.end_transaction(transaction.state.block == TransactionBlock::kExplicit);
   if (next_block == TransactionBlock::kFailed) {
     // As in PostgreSQL, the portals of a failed block exist until it ends, but cannot run.
     portals.forget_changes();
@@ -513,7 +565,7 @@ void TransactionCoordinator::end_transaction(TransactionBlock next_block) {
     portals.clear_entries();
   }
   transaction.reset_transaction(next_block);
-  previewed_rows_.clear();
+  accessed_rows_.clear();
   end_round();
 }
 
@@ -522,10 +574,11 @@ void TransactionCoordinator::end_round() {
   context_.stop_holding_output();
   mode_ = Mode::kBetweenRounds;
   rewind_point_.reset();
+  context_.sequences.end_round();
   clear_buffer(gaps_, SessionContext::kMaxRetainedBufferSize);
   reset_deferral();
   forget_unsent_results();
-  should_advance_snapshot_ = is_committed_ = false;
+  should_advance_snapshot_ = is_snapshot_outdated_ = is_committed_ = false;
   pending_failure_.reset();
   retry_count_ = added_time_zone_count_ = 0;
   context_.reset_retry_deadline();

@@ -77,9 +77,8 @@ bool TransactionCoordinator::replace_unsent_results(ResultMode result_mode) {
 
 bool TransactionCoordinator::commit_with_discarded_rows() {
   const auto can_stream = [this](const ReplaceableResult& result) {
-    return !result.is_from_started_portal &&
-           transaction.program.get_statement(result.gap.statement_index).statement->kind !=
-               sql::StatementKind::kCopyTo;
+    return transaction.program.get_statement(result.gap.statement_index).statement->kind !=
+           sql::StatementKind::kCopyTo;
   };
   if (!can_replace_all_results() || transaction.snapshot.is_scn_revealed() ||
       !std::ranges::all_of(unsent_results_, can_stream))
@@ -91,7 +90,7 @@ bool TransactionCoordinator::commit_with_discarded_rows() {
 bool TransactionCoordinator::handle_large_output() {
   if (result_mode_ == ResultMode::kDigests) {
     transaction.program.restore_parameters();
-    rewind_round(Mode::kOnSnapshot);
+    restart_command_batch(Mode::kOnSnapshot);
     context_.stop_holding_output();
     return false;
   }
@@ -113,7 +112,8 @@ void TransactionCoordinator::insert_results(size_t result_count, Decoder& result
   const bool is_committed = result_count == gaps_.size();
   program.restore_parameters();
   ProgramBuilder::Position end_position = program.get_position();
-  end_position.statement_count = gaps.back().statement_index + 1;
+  end_position.statement_count =
+      std::ranges::max(gaps, {}, &ResponseSlot::statement_index).statement_index + 1;
   program.truncate_to(end_position);
   portals.visit_entries([](Portal& portal) { portal.suspended_execution.reset(); });
   if (is_committed) {
@@ -134,13 +134,16 @@ void TransactionCoordinator::insert_results(size_t result_count, Decoder& result
       if (SilentStream silent_stream(context_); replay_statements(&silent_stream))
         snapshot.restore_snapshot(read_snapshot);
     }
-    if (const std::optional<StatementConflict> conflict = replay_statements(&stream)) {
-      sql::throw_error(sqlstate::kInternalError,
-                       "a result differs on the snapshot: statement_index={} read_scn={}",
-                       conflict->statement_index, *read_scn);
+    while (!stream.is_complete()) {
+      if (const std::optional<StatementConflict> conflict = replay_statements(&stream)) {
+        sql::throw_error(sqlstate::kInternalError,
+                         "a result differs on the snapshot: statement_index={} read_scn={}",
+                         conflict->statement_index, *read_scn);
+      }
+      stream.finish_pass();
     }
   });
-  if (!error) return stream.finish_output();
+  if (!error) return;
   // The error follows the responses so far, of which some may have been sent.
   rewind_point_->output_size = context_.completed_output_size = context_.output.size();
   if (!is_committed) {
@@ -153,6 +156,17 @@ void TransactionCoordinator::insert_results(size_t result_count, Decoder& result
       context_.environment.counters.unknown_commit_count,
       {sqlstate::kTransactionResolutionUnknown,
        fmt::format("the transaction is committed, but its results are incomplete: {}", error->what())});
+}
+
+bool TransactionCoordinator::try_replay_statements() {
+  if (!transaction.state.needs_replay) return true;
+  if (replay_statements()) {
+    transaction.snapshot.release_snapshot();
+    return false;
+  }
+  transaction.state.needs_replay = false;
+  transaction.replayed_statement_count = transaction.program.get_statement_count();
+  return true;
 }
 
 }  // namespace redoguard

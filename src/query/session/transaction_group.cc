@@ -15,8 +15,10 @@ bool TransactionGroup::can_grow() const {
          size < std::min(2 * std::max(commit_count_, previous_commit_count_), kMaxTransactionCount);
 }
 
-void TransactionGroup::postpone_commit(WallTime start_time, size_t result_count) {
+void TransactionGroup::postpone_commit(WallTime start_time, TimePoint monotonic_start_time,
+                                       size_t result_count) {
   start_time_ = get_start_time(start_time);
+  monotonic_start_time_ = get_start_time(monotonic_start_time);
   result_ends_.push_back(result_count);
 }
 

@@ -23,13 +23,16 @@ class TransactionGroup {
   [[nodiscard]] WallTime get_start_time(WallTime current_start_time) const {
     return is_empty() ? current_start_time : start_time_;
   }
+  [[nodiscard]] TimePoint get_start_time(TimePoint current_start_time) const {
+    return is_empty() ? current_start_time : monotonic_start_time_;
+  }
   // Whether another transaction may follow the current one.
   [[nodiscard]] bool can_grow() const;
   // Whether the client has pipelined so recently that its next request is probably on the way.
   [[nodiscard]] bool expects_request() const { return was_shared_ || !is_empty(); }
 
   // `result_count` is that of the whole program so far.
-  void postpone_commit(WallTime start_time, size_t result_count);
+  void postpone_commit(WallTime start_time, TimePoint monotonic_start_time, size_t result_count);
   // The program's outcome is final for all its transactions.
   void finish_group(bool is_committed);
 
@@ -43,6 +46,7 @@ class TransactionGroup {
 
   std::vector<size_t> result_ends_;
   WallTime start_time_{};
+  TimePoint monotonic_start_time_;
   bool was_shared_ = false;
   // The size of the next group unless 0, and how many transactions then run alone.
   size_t next_size_ = 0;

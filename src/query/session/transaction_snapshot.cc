@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "common/base/thread_setup.h"
+#include "common/base/wall_time.h"
 #include "query/session/errors.h"
 
 namespace redoguard {
@@ -14,6 +15,10 @@ namespace {
 constexpr Duration kCommitPointWaitTimeout = 250ms;
 // How often a session that waits for a snapshot checks max_standby_lag.
 constexpr Duration kLagCheckInterval = 1s;
+// How often a waiting session probes the loop of the snapshot source.
+constexpr Duration kLoopProbeInterval = 1s;
+// A single failure could also result from a pause of the whole process.
+constexpr int kMaxFailedProbeCount = 2;
 // Decompression takes about twice as long as everything else that a scan does with a value.
 constexpr size_t kDecompressionThreadCount = 2;
 // Only a scan that has already read many values fetches this much at once.
@@ -28,6 +33,39 @@ constexpr uint64_t kMinDecompressionBatchSize = 256 * kKibibyte;
     default:
       sql::throw_error(sqlstate::kCannotConnectNow, "cannot read now: {}", error.message);
   }
+}
+
+// The `check_interrupt` of a wait for the snapshot source, whose own timeouts need its loop.
+class SourceWaitCheck {
+ public:
+  explicit SourceWaitCheck(SessionContext& context) : context_(context) {}
+
+  TimePoint operator()() {
+    const TimePoint deadline = context_.check_for_cancellation();
+    const TimePoint now = TimePoint::clock::now();
+    if (now >= probe_time_) {
+      if (probe_time_ != TimePoint::min()) probe_source();
+      probe_time_ = now + kLoopProbeInterval;
+    }
+    return std::min(deadline, probe_time_);
+  }
+
+ private:
+  void probe_source() {
+    const bool is_running = context_.environment.engine.get_snapshot_source().probe_loop();
+    failed_probe_count_ = is_running ? 0 : failed_probe_count_ + 1;
+    if (failed_probe_count_ == kMaxFailedProbeCount)
+      throw_read_error({ErrorCode::kUnavailable, "the snapshot thread of this instance is stalled"});
+  }
+
+  SessionContext& context_;
+  TimePoint probe_time_ = TimePoint::min();  // The first call only sets it.
+  int failed_probe_count_ = 0;
+};
+
+template <typename T, typename StartOperation>
+T await_source(SessionContext& context, StartOperation&& start_operation) {
+  return await_callback<T>(start_operation, SourceWaitCheck(context));
 }
 
 std::shared_ptr<sql::DecompressionBatch> start_decompression(std::span<const SharedBytes> stored_values) {
@@ -56,7 +94,7 @@ class PendingFetch {
 
   Elements wait_for_result(SessionContext& context) {
     context.yield_to_other_sessions();
-    return context.await_cancellable<Elements>([this](auto callback) {
+    return await_source<Elements>(context, [this](auto callback) {
       const std::lock_guard lock(mutex_);
       if (elements_) return callback(std::move(*elements_));
       callback_ = std::move(callback);
@@ -141,11 +179,13 @@ const CommitPoint& TransactionSnapshot::open_snapshot() {
   if (commit_point_) return *commit_point_;
   Engine& engine = context_.environment.engine;
   TimePoint lag_check_time = TimePoint::clock::now() + kLagCheckInterval;
+  SourceWaitCheck check_source(context_);
   const auto check_wait = [&] {
-    const TimePoint deadline = context_.check_for_cancellation();
+    const TimePoint deadline = check_source();
     if (!context_.is_on_standby) return deadline;
     if (const TimePoint now = TimePoint::clock::now(); now >= lag_check_time) {
-      if (const auto point = engine.get_snapshot_source().get_commit_point()) check_standby_lag(*point);
+      if (const auto point = engine.get_snapshot_source().get_commit_point())
+        check_standby_lag(context_, *point);
       lag_check_time = now + kLagCheckInterval;
     }
     return std::min(deadline, lag_check_time);
@@ -153,18 +193,24 @@ const CommitPoint& TransactionSnapshot::open_snapshot() {
   const auto opened = await_callback<Result<CommitPoint>>(
       [&](auto callback) { engine.open_snapshot(std::move(callback)); }, check_wait);
   if (!opened) throw_read_error(opened.error());
-  check_standby_lag(*opened);
+  check_standby_lag(context_, *opened);
   registration_ = engine.get_snapshot_source().register_snapshot(*opened);
   return commit_point_.emplace(*opened);
 }
 
-void TransactionSnapshot::check_standby_lag(const CommitPoint& commit_point) const {
-  const Duration max_lag = context_.variables.get_values().max_standby_lag;
-  if (max_lag == 0s || !context_.is_on_standby) return;
-  const Duration lag = get_wall_time() - commit_point.time;
-  if (lag <= max_lag) return;
+void check_standby_lag(const SessionContext& context, const CommitPoint& commit_point) {
+  const Duration max_lag = context.variables.get_values().max_standby_lag;
+  if (max_lag == 0s || !context.is_on_standby) return;
+  const std::optional<Duration> lag = get_age(commit_point.time, get_wall_time());
+  if (!lag) {
+    sql::throw_error(sqlstate::kObjectNotInPrerequisiteState,
+                     "standby lag is unknown and may exceed max_standby_lag={} ms: the time of the last redo "
+                     "is ahead of this instance's clock, or no redo has arrived since the applier started",
+                     max_lag / 1ms);
+  }
+  if (*lag <= max_lag) return;
   sql::throw_error(sqlstate::kObjectNotInPrerequisiteState,
-                   "standby lag of {} ms exceeds max_standby_lag={} ms", lag / 1ms, max_lag / 1ms);
+                   "standby lag of {} ms exceeds max_standby_lag={} ms", *lag / 1ms, max_lag / 1ms);
 }
 
 PageReadAhead::Waiter TransactionSnapshot::start_page_fetch(std::span<const PageId> page_ids) {
@@ -217,7 +263,7 @@ std::vector<SnapshotPagePointer> TransactionSnapshot::fetch_pages(std::span<cons
     if (!pages.emplace_back(source.find_cached_page(page_id, snapshot))) uncached_page_ids.push_back(page_id);
   }
   if (!uncached_page_ids.empty()) {
-    auto fetched = context_.await_cancellable<Result<std::vector<SnapshotPagePointer>>>([&](auto callback) {
+    auto fetched = await_source<Result<std::vector<SnapshotPagePointer>>>(context_, [&](auto callback) {
       source.fetch_pages(std::move(uncached_page_ids), snapshot, std::move(callback));
     });
     if (!fetched) throw_read_error(fetched.error());
@@ -235,7 +281,7 @@ std::vector<SharedBytes> fetch_stored_values(SessionContext& context,
                                              const CommitPoint& snapshot) {
   context.yield_to_other_sessions();
   SnapshotSource& source = context.environment.engine.get_snapshot_source();
-  auto fetched = context.await_cancellable<Result<std::vector<SharedBytes>>>([&](auto callback) {
+  auto fetched = await_source<Result<std::vector<SharedBytes>>>(context, [&](auto callback) {
     source.fetch_values({references.begin(), references.end()}, snapshot, std::move(callback));
   });
   if (!fetched) throw_read_error(fetched.error(), "a value is damaged");
@@ -250,7 +296,7 @@ Scn TransactionSnapshot::wait_for_scn(Scn scn) {
                      scn, commit_point_->scn);
   }
   while (true) {
-    const auto reached = context_.await_cancellable<Result<CommitPoint>>([&](auto callback) {
+    const auto reached = await_source<Result<CommitPoint>>(context_, [&](auto callback) {
       context_.environment.engine.get_snapshot_source().wait_for_commit_point(scn, kCommitPointWaitTimeout,
                                                                               std::move(callback));
     });
@@ -271,9 +317,14 @@ void TransactionSnapshot::confirm_lease() {
   const CommitPoint commit_point =
       commit_point_ ? *commit_point_
                     : engine.get_snapshot_source().get_commit_point().value_or(CommitPoint{});
-  const auto confirmed = context_.await_cancellable<Result<>>(
-      [&](auto callback) { engine.confirm_read(commit_point, dependencies_, std::move(callback)); });
-  context_.check_access();
+  confirm_read(context_, commit_point, dependencies_);
+}
+
+void confirm_read(SessionContext& context, const CommitPoint& commit_point, const ScnVector& dependencies) {
+  const auto confirmed = context.await_cancellable<Result<>>([&](auto callback) {
+    context.environment.engine.confirm_read(commit_point, dependencies, std::move(callback));
+  });
+  context.check_access();
   if (!confirmed) throw_read_error(confirmed.error());
 }
 
@@ -282,7 +333,7 @@ void TransactionSnapshot::release_unpinned_snapshot() {
 }
 
 TransactionSnapshot::SavedSnapshot TransactionSnapshot::take_snapshot() {
-  SavedSnapshot saved_snapshot{commit_point_, registration_};
+  SavedSnapshot saved_snapshot = save_snapshot();
   release_snapshot();
   return saved_snapshot;
 }

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "query/program/savepoint_pages.h"
 #include "query/session/savepoint.h"
 #include "query/session/session_context.h"
-#include "query/sql/decompression_batch.h"
+#include "query/sql/types/decompression_batch.h"
+#include "query/tree/savepoint_pages.h"
 #include "query/tree/snapshot_page_access.h"
 
 namespace redoguard {
@@ -56,6 +56,7 @@ class TransactionSnapshot {
   // Drops a snapshot that served only for planning, so that the next statement sees later commits.
   void release_unpinned_snapshot();
   void release_snapshot();
+  [[nodiscard]] SavedSnapshot save_snapshot() const { return {commit_point_, registration_}; }
   // Like release_snapshot, for a pinned snapshot without changes whose reads are confirmed.
   [[nodiscard]] SavedSnapshot take_snapshot();
   void restore_snapshot(SavedSnapshot saved_snapshot);
@@ -66,7 +67,6 @@ class TransactionSnapshot {
   ValueReadAhead::Waiter start_value_fetch(std::span<const ValueReference> references);
   void record_reads(const std::vector<SnapshotPagePointer>& pages);
   std::vector<SnapshotPagePointer> fetch_pages(std::span<const PageId> page_ids);
-  void check_standby_lag(const CommitPoint& commit_point) const;
 
   SessionContext& context_;
   std::optional<CommitPoint> commit_point_;
@@ -80,5 +80,10 @@ class TransactionSnapshot {
   bool is_pinned_ = false;
   bool is_scn_revealed_ = false;
 };
+
+// Throws 55000 if `commit_point` is too old for max_standby_lag.
+void check_standby_lag(const SessionContext& context, const CommitPoint& commit_point);
+// Waits for Engine::confirm_read, and throws its error.
+void confirm_read(SessionContext& context, const CommitPoint& commit_point, const ScnVector& dependencies);
 
 }  // namespace redoguard

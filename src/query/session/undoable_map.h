@@ -52,6 +52,8 @@ class UndoableMap {
   }
 
   [[nodiscard]] size_t get_change_count() const { return changes_.size(); }
+  // Of the changes and the entries that they keep. Unused capacity is not resident.
+  [[nodiscard]] size_t get_undo_log_size() const { return changes_.size() * (sizeof(Change) + sizeof(T)); }
   // The name and the current entry, possibly nullptr, of each name changed from `first_change_index` on.
   [[nodiscard]] std::map<std::string, Pointer> list_changed_entries(size_t first_change_index) const {
     std::map<std::string, Pointer> entries;

@@ -1,8 +1,8 @@
 // Fuzzes value input, COPY data and query text. The first byte selects the target and the second its variant.
 
 #include "common/base/check.h"
-#include "query/sql/column_codec.h"
 #include "query/sql/test_database.h"
+#include "query/sql/types/column_codec.h"
 
 namespace redoguard::sql {
 namespace {
@@ -19,7 +19,7 @@ TestDatabase& get_database() {
 void fuzz_value(uint8_t variant, ByteSpan input) {
   constexpr int kFirstType = static_cast<int>(TypeId::kBoolean);
   const auto type =
-      static_cast<TypeId>(kFirstType + variant / 2 % (static_cast<int>(TypeId::kInterval) + 1 - kFirstType));
+      static_cast<TypeId>(kFirstType + variant / 2 % (static_cast<int>(TypeId::kJsonb) + 1 - kFirstType));
   static const TimeZone time_zone = find_time_zone("America/New_York")->zone;
   Bytes parameters;
   append_parameter(type, static_cast<WireFormat>(variant % 2), input, time_zone, parameters);
@@ -55,7 +55,8 @@ Bytes parse_copy_data(const PlanPointer& plan, ByteSpan data, size_t chunk_size)
 void fuzz_copy(uint8_t variant, ByteSpan data) {
   constexpr std::array kStatements{
       "COPY t FROM STDIN", "COPY t (b) FROM STDIN", "COPY t (b, d) FROM STDIN (FORMAT csv, HEADER match)",
-      "COPY t (b, c) FROM STDIN (FORMAT csv, ESCAPE '\\', NULL 'N', FORCE_NULL (c))"};
+      "COPY t (b, c) FROM STDIN (FORMAT csv, ESCAPE '\\', NULL 'N', FORCE_NULL (c))",
+      "COPY t FROM STDIN (FORMAT binary)"};
   const PlanPointer plan = get_database().plans.get_plan(kStatements[variant % kStatements.size()], {},
                                                          get_database().pages.get_context());
   REDOGUARD_CHECK(parse_copy_data(plan, data, variant / kStatements.size() % 7 + 1) ==

@@ -2,9 +2,9 @@
 
 // An in-memory database for the tests and the fuzzer of this directory.
 
-#include "query/sql/copy.h"
-#include "query/sql/executor.h"
-#include "query/sql/value_codec.h"
+#include "query/sql/executor/copy.h"
+#include "query/sql/executor/executor.h"
+#include "query/sql/types/value_codec.h"
 #include "query/tree/testing/memory_pages.h"
 
 namespace redoguard::sql {
@@ -61,7 +61,10 @@ class TestDatabase {
   std::vector<std::string> run_statement(const ParsedStatement& parsed, std::string_view copy_data,
                                          const RunContext& run, ExecutionContext& context) {
     if (parsed.statement->kind == StatementKind::kUnsupported) throw_unsupported(parsed.statement->name);
-    const PlanPointer plan = plans.get_plan(parsed.statement->text, parsed.statement->literal_types, run);
+    PlanPointer plan = plans.get_plan(parsed.statement->text, parsed.statement->literal_types, run);
+    if (const auto statement = parser.apply_call_effect(parsed.statement, plan->call_effect);
+        statement != parsed.statement)
+      plan = plans.get_plan(statement->text, statement->literal_types, run);
     Bytes parameters = parsed.literals;
     if (plan->kind == StatementKind::kCopyFrom) {
       CopyParser copy_parser(plan, context.time_zone);

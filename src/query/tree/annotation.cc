@@ -21,6 +21,47 @@ static_assert(sizeof(AnnotationHeader) == 13);
 
 // The keys of consecutive entries with this operation, concatenated, are the old value of the next change.
 constexpr RowOperation kOldValueOperation{6};
+// The key of an entry with this operation is an EncodedRelocation.
+constexpr RowOperation kRelocationOperation{7};
+// An entry with this operation has no AnnotationHeader: only a size byte and the name of the user follow.
+constexpr RowOperation kUserOperation{8};
+
+struct EncodedRelocation {
+  RedoOffset old_offset;
+  RedoOffset new_offset;
+  StreamIndex old_stream;
+  StreamIndex new_stream;
+};
+static_assert(sizeof(EncodedRelocation) == 24);
+
+struct AnnotationEntry {
+  RowOperation operation;
+  uint64_t tree_stamp;
+  ByteSpan key;
+  ByteSpan stored_value;
+};
+
+// Removes the first entry from `input`. Empty if there is none, or if it is malformed.
+std::optional<AnnotationEntry> take_entry(ByteSpan& input) {
+  if (input.size() >= 2 && input.starts_with(static_cast<char>(kUserOperation))) {
+    const size_t name_size = static_cast<uint8_t>(input[1]);
+    if (2 + name_size > input.size()) return std::nullopt;
+    const AnnotationEntry entry{kUserOperation, 0, input.substr(2, name_size), {}};
+    input.remove_prefix(2 + name_size);
+    return entry;
+  }
+  if (input.size() < sizeof(AnnotationHeader)) return std::nullopt;
+  const auto header = load_unaligned<AnnotationHeader>(input.data());
+  const size_t size = sizeof(header) + header.key_size + header.value_size;
+  if (size > input.size() || header.operation < RowOperation::kInsert ||
+      header.operation > kRelocationOperation)
+    return std::nullopt;
+  const AnnotationEntry entry{header.operation, header.tree_stamp,
+                              input.substr(sizeof(header), header.key_size),
+                              input.substr(size - header.value_size, header.value_size)};
+  input.remove_prefix(size);
+  return entry;
+}
 
 // Takes the place of an insert's stored value, whose first byte is a depth and so never equals kTag.
 struct [[gnu::packed]] EntryPosition {
@@ -92,7 +133,7 @@ class WrittenPages {
   // Only a write of the whole node sets the page type.
   void collect_rows(const Page& page) {
     const Node leaf(page);
-    if (load_field<PageType>(page, 0) != PageType::kNode || leaf.get_level() != 0) return;
+    if (!is_page_with_rows(page)) return;
     if (!leaf.are_entries_in_bounds())
       throw TreeError(ErrorCode::kCorruption, "the record has a malformed leaf");
     for (size_t index = 0; index < leaf.get_entry_count(); ++index) {
@@ -150,9 +191,45 @@ void annotate_row_change(const RunContext& run, RowOperation operation, const Tr
   run.changes.append_annotation({encoded, end});
 }
 
+void annotate_user_name(const RunContext& run, ByteSpan user_name) {
+  if (user_name.empty()) return;
+  char encoded[2 + UINT8_MAX];
+  const size_t name_size = user_name.copy(encoded + 2, UINT8_MAX);
+  encoded[0] = static_cast<char>(kUserOperation);
+  encoded[1] = static_cast<char>(name_size);
+  run.changes.append_annotation({encoded, 2 + name_size});
+}
+
+ByteSpan find_user_name(const Record& record) {
+  ByteSpan input = record.annotation;
+  while (const std::optional<AnnotationEntry> entry = take_entry(input)) {
+    if (entry->operation == kUserOperation) return entry->key;
+  }
+  return {};
+}
+
 void annotate_old_value(const RunContext& run, const TreeId& tree, ByteSpan value) {
   for (size_t offset = 0; offset < value.size(); offset += kMaxKeySize)
     annotate_row_change(run, kOldValueOperation, tree, value.substr(offset, kMaxKeySize));
+}
+
+void annotate_value_relocation(const RunContext& run, const TreeId& tree, const RelocationEntry& relocation) {
+  const auto& [old_position, new_position] = relocation;
+  const EncodedRelocation encoded{old_position.offset, new_position.offset, old_position.stream,
+                                  new_position.stream};
+  annotate_row_change(run, kRelocationOperation, tree, get_object_bytes(encoded));
+}
+
+std::vector<RelocationEntry> list_value_relocations(const Record& record) {
+  std::vector<RelocationEntry> relocations;
+  ByteSpan input = record.annotation;
+  while (const std::optional<AnnotationEntry> entry = take_entry(input)) {
+    if (entry->operation != kRelocationOperation || entry->key.size() != sizeof(EncodedRelocation)) continue;
+    const auto encoded = load_unaligned<EncodedRelocation>(entry->key.data());
+    relocations.push_back(
+        {{encoded.old_stream, encoded.old_offset}, {encoded.new_stream, encoded.new_offset}});
+  }
+  return relocations;
 }
 
 void annotate_inserted_entry(const RunContext& run, const TreeId& tree, const NodeEditor& leaf, size_t index,
@@ -169,25 +246,22 @@ Result<std::vector<RowChange>> decode_row_changes(const Record& record, std::opt
   std::vector<RowChange> changes;
   std::optional<Bytes> old_value;
   for (ByteSpan input = record.annotation; !input.empty();) {
-    const auto header = input.size() < sizeof(AnnotationHeader)
-                            ? AnnotationHeader{}
-                            : load_unaligned<AnnotationHeader>(input.data());
-    const size_t size = sizeof(header) + header.key_size + header.value_size;
-    if (size > input.size() || header.operation < RowOperation::kInsert ||
-        header.operation > kOldValueOperation) {
+    const std::optional<AnnotationEntry> entry = take_entry(input);
+    if (!entry) {
       return make_error(ErrorCode::kCorruption, "malformed annotation: scn={} remaining_size={}",
                         record.header.scn, input.size());
     }
-    const ByteSpan key = input.substr(sizeof(header), header.key_size);
-    const bool is_selected = !tree_stamp || *tree_stamp == header.tree_stamp;
-    if (is_selected && header.operation == kOldValueOperation) {
-      (old_value ? *old_value : old_value.emplace()).append(key);
-    } else if (is_selected) {
-      RowChange& change = changes.emplace_back(RowChange{header.operation, header.tree_stamp, Bytes(key)});
-      if (header.value_size != 0) change.value = input.substr(size - header.value_size, header.value_size);
+    if (entry->operation >= kRelocationOperation ||
+        tree_stamp.value_or(entry->tree_stamp) != entry->tree_stamp)
+      continue;
+    if (entry->operation == kOldValueOperation) {
+      (old_value ? *old_value : old_value.emplace()).append(entry->key);
+    } else {
+      RowChange& change =
+          changes.emplace_back(RowChange{entry->operation, entry->tree_stamp, Bytes(entry->key)});
+      if (!entry->stored_value.empty()) change.value = entry->stored_value;
       change.old_value.swap(old_value);
     }
-    input.remove_prefix(size);
   }
   try {
     resolve_values(record, changes);

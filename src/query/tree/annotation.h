@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/redo/record.h"
+#include "common/redo/value_reference.h"
 #include "query/tree/tree_id.h"
 
 namespace redoguard {
@@ -29,10 +30,25 @@ struct RowChange {
   std::optional<Bytes> old_value;
 };
 
+// A large value that the collector has copied, after which its old segment may be deleted.
+struct RelocationEntry {
+  ValuePosition old_position;
+  ValuePosition new_position;
+};
+
 // `record` passed validate_records. `tree_stamp` selects the changes of one tree.
 [[nodiscard]] Result<std::vector<RowChange>> decode_row_changes(const Record& record,
                                                                 std::optional<uint64_t> tree_stamp = {});
 
+// `record` passed validate_records. Ends at a malformed entry.
+[[nodiscard]] std::vector<RelocationEntry> list_value_relocations(const Record& record);
+
+// The user whose transaction `record` commits. Empty for a record of the system, or of an earlier release.
+[[nodiscard]] ByteSpan find_user_name(const Record& record);
+
+// Does nothing for an empty `user_name`.
+void annotate_user_name(const RunContext& run, ByteSpan user_name);
+void annotate_value_relocation(const RunContext& run, const TreeId& tree, const RelocationEntry& relocation);
 // `stored_value` is the value as the leaf holds it; empty for operations without one. An insert into a leaf
 // that the record holds in full can omit it.
 void annotate_row_change(const RunContext& run, RowOperation operation, const TreeId& tree, ByteSpan key = {},

@@ -84,6 +84,7 @@ NodeLocation find_node(const RunContext& run, const TreeId& tree, const SearchKe
 
 NodeLocation find_parent_hint(const RunContext& run, const TreeId& tree, const SearchKey& search) {
   PageId page_id = tree.root;
+  double leaf_count = 1;
   for (size_t parent_level = kMaxTreeHeight;;) {
     const Page* page = run.pages.read_hint(page_id);
     if (page == nullptr || !is_page_of_tree(*page, page_id, PageType::kNode, tree)) return {};
@@ -91,7 +92,8 @@ NodeLocation find_parent_hint(const RunContext& run, const TreeId& tree, const S
     if (node.get_level() == 0 || node.get_level() >= parent_level) return {};
     const SearchResult position = node.search_key(search);
     if (!position.is_within_fences) return {};
-    if (node.get_level() == 1) return {page_id, page, position};
+    leaf_count *= static_cast<double>(node.get_entry_count());
+    if (node.get_level() == 1) return {page_id, page, position, nullptr, 0, leaf_count};
     parent_level = node.get_level();
     page_id = node.get_child(position.index);
   }

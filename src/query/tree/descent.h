@@ -13,6 +13,8 @@ struct NodeLocation {
   // The inner node, possibly a hint, that led to `page_id`; nullptr for the root.
   const Page* parent = nullptr;
   size_t child_index = 0;
+  // Only from find_parent_hint: the leaves of the tree if all nodes were as full as those on this path.
+  double estimated_leaf_count = 0;
 };
 
 // Finds the node at `level` that covers `search`, reading its ancestors as hints unless they prove outdated.

@@ -71,12 +71,27 @@ size_t get_common_prefix_size(ByteSpan first, ByteSpan second) {
   return std::ranges::mismatch(first, second).in1 - first.begin();
 }
 
+Bytes make_separator(ByteSpan lower_key, ByteSpan upper_key) {
+  return Bytes(upper_key.substr(0, get_common_prefix_size(lower_key, upper_key) + 1));
+}
+
+bool is_page_with_rows(const Page& page) {
+  const Node node(page);
+  return node.is_row_page() || (load_field<PageType>(page, 0) == PageType::kNode && node.get_level() == 0);
+}
+
 size_t NodeContent::get_size() const {
   size_t size = sizeof(NodeHeader);
+  if (directory_id != PageId{}) size += Entry{get_object_bytes(directory_id)}.get_heap_size();
   if (!lower_fence.empty()) size += Entry{lower_fence}.get_heap_size();
   if (upper_fence) size += Entry{*upper_fence}.get_heap_size();
   for (const Entry& entry : entries) size += entry.get_total_size();
   return size;
+}
+
+PageId Node::get_directory_id() const {
+  const size_t offset = load_size(offsetof(NodeHeader, directory_offset));
+  return offset == 0 ? PageId{} : load_field<PageId>(*page_, offset + sizeof(EntryHeader));
 }
 
 ByteSpan Node::get_lower_fence() const {
@@ -90,7 +105,13 @@ std::optional<ByteSpan> Node::get_upper_fence() const {
 }
 
 NodeContent Node::get_content_without_entries() const {
-  return {load_field<uint64_t>(*page_, kTreeStampOffset), get_level(), get_lower_fence(), get_upper_fence()};
+  return {load_field<uint64_t>(*page_, kTreeStampOffset),
+          get_level(),
+          get_lower_fence(),
+          get_upper_fence(),
+          {},
+          get_directory_id(),
+          is_row_page() ? PageType::kRows : PageType::kNode};
 }
 
 size_t Node::get_content_size() const {
@@ -341,10 +362,14 @@ bool NodeEditor::replace_upper_fence(ByteSpan fence) {
   return true;
 }
 
+void NodeEditor::remove_directory_id() {
+  write_field(*pages_, page_id_, offsetof(NodeHeader, directory_offset), uint16_t{0});
+}
+
 void NodeEditor::write_content(const NodeContent& content) {
   REDOGUARD_CHECK(content.get_size() <= kPageBodySize, "node_size={}", content.get_size());
   const size_t count = content.entries.size();
-  NodeHeader header{.type = PageType::kNode, .level = content.level, .tree_stamp = content.tree_stamp};
+  NodeHeader header{.type = content.type, .level = content.level, .tree_stamp = content.tree_stamp};
   if (const size_t first_index = content.level == 0 ? 0 : 1; first_index < count) {
     const ByteSpan prefix = choose_prefix(content.entries[first_index].key, content.entries.back().key);
     header.prefix_size = prefix.copy(header.prefix, prefix.size());
@@ -357,6 +382,8 @@ void NodeEditor::write_content(const NodeContent& content) {
     encode_entry(body + heap_offset, entry);
     return static_cast<uint16_t>(heap_offset);
   };
+  if (content.directory_id != PageId{})
+    header.directory_offset = append_entry({get_object_bytes(content.directory_id)});
   if (!content.lower_fence.empty()) header.lower_fence_offset = append_entry({content.lower_fence});
   if (content.upper_fence) header.upper_fence_offset = append_entry({*content.upper_fence});
   // Descending order keeps these entries from looking like a run of ascending inserts.

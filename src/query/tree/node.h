@@ -6,6 +6,9 @@
 //
 // The last slots of a leaf can be a second sorted run, the recent slots. An insert there logs a few slots
 // instead of half of all. An index always counts entries in key order, whichever run has their slots.
+//
+// The head of a bucket is a leaf with one more entry without a slot, whose key is the PageId of its root
+// directory. A row page of a bucket has the format of a leaf without fences, and its own type.
 
 #include <optional>
 #include <vector>
@@ -21,8 +24,8 @@ struct RecentSlots {
 
 struct NodeHeader {
   PageType type;
-  uint8_t level;  // 0 is a leaf.
-  uint16_t unused;
+  uint8_t level;                // 0 is a leaf.
+  uint16_t directory_offset;    // 0 unless it is the head of a bucket.
   uint16_t lower_fence_offset;  // 0 if there is no lower bound.
   uint16_t upper_fence_offset;  // 0 if there is no upper bound.
   uint64_t tree_stamp;
@@ -58,6 +61,8 @@ struct NodeContent {
   ByteSpan lower_fence;
   std::optional<ByteSpan> upper_fence;
   std::vector<Entry> entries;
+  PageId directory_id;  // Page 0 unless it is the head of a bucket.
+  PageType type = PageType::kNode;
 
   // The bytes of a page body that the node occupies without garbage.
   [[nodiscard]] size_t get_size() const;
@@ -111,6 +116,10 @@ class Node {
   [[nodiscard]] PageId get_child(size_t index) const {
     return load_unaligned<PageId>(get_entry(index).value.data());
   }
+  [[nodiscard]] bool is_row_page() const { return load_field<PageType>(*page_, 0) == PageType::kRows; }
+  [[nodiscard]] bool is_bucket_head() const { return load_size(offsetof(NodeHeader, directory_offset)) != 0; }
+  // Page 0 unless is_bucket_head.
+  [[nodiscard]] PageId get_directory_id() const;
   [[nodiscard]] ByteSpan get_lower_fence() const;
   [[nodiscard]] std::optional<ByteSpan> get_upper_fence() const;
   // The contiguous space between the slots and the heap.
@@ -183,6 +192,7 @@ class NodeEditor : public Node {
   void write_differences(const char* old_bytes, ByteSpan bytes);
   // Returns false, and changes nothing, if the fence does not fit.
   [[nodiscard]] bool replace_upper_fence(ByteSpan fence);
+  void remove_directory_id();
   // `content` must fit, and may borrow from this node.
   void write_content(const NodeContent& content);
 
@@ -201,5 +211,9 @@ class NodeEditor : public Node {
 };
 
 [[nodiscard]] size_t get_common_prefix_size(ByteSpan first, ByteSpan second);
+// The shortest key with lower_key < key <= upper_key.
+[[nodiscard]] Bytes make_separator(ByteSpan lower_key, ByteSpan upper_key);
+// Whether `page` is a leaf or a row page, of any tree.
+[[nodiscard]] bool is_page_with_rows(const Page& page);
 
 }  // namespace redoguard

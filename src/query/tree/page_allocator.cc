@@ -247,6 +247,21 @@ void free_tree(const RunContext& run, const TreeId& tree) {
                            [tree](const RunContext& current) { release_extents(current, tree); });
 }
 
+uint64_t count_tree_pages(const RunContext& run, const TreeId& tree) {
+  uint64_t page_count = kExtentPageCount - run.stream_count;
+  for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
+    const PageId state_id = get_tree_allocation_page(tree, stream);
+    const Page* state =
+        check_tree_page(run, run.pages.read_page(state_id), state_id, PageType::kAllocation, tree);
+    if (state == nullptr) continue;
+    const uint64_t used_count = load_field<PageId>(*state, kNextPageOffset).value % kExtentPageCount;
+    for (const PageId extent : PageStack(run.pages, state_id, *state, kOwnedExtentsOffset).list_pages())
+      page_count += extent == tree.root ? 0 : kExtentPageCount;
+    page_count -= used_count == 0 ? 0 : kExtentPageCount - used_count;
+  }
+  return page_count;
+}
+
 bool is_tree_dropped(const RunContext& run, const TreeId& tree) {
   const PageId state_id = get_tree_allocation_page(tree, 0);
   const Page* state = run.pages.read_page(state_id);
@@ -378,6 +393,11 @@ std::optional<PageId> PageAllocator::take_next_page() {
 
 void PageAllocator::free_page(PageId page_id) {
   PageStack(run_->pages, page_id_, *page_, kFreePagesOffset).push_page(page_id);
+}
+
+PageRange PageAllocator::get_recent_pages() const {
+  const auto next = load_field<PageId>(*page_, kNextPageOffset);
+  return {{next.value / kExtentPageCount * kExtentPageCount}, next};
 }
 
 PageAllocator::PackingPosition PageAllocator::get_packing_position() const {

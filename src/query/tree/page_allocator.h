@@ -17,6 +17,8 @@ class PageAllocator;
 [[nodiscard]] std::optional<TreeId> allocate_tree(const RunContext& run);
 // Returns every extent of `tree` to its home stream.
 void free_tree(const RunContext& run, const TreeId& tree);
+// The pages that `tree` has ever used, without its allocation pages.
+[[nodiscard]] uint64_t count_tree_pages(const RunContext& run, const TreeId& tree);
 // `tree` must have existed. False if a page is missing.
 [[nodiscard]] bool is_tree_dropped(const RunContext& run, const TreeId& tree);
 // Moves up to kMaxFreedSpareCount spare extents of `stream` to its free extents, whose pages the sites
@@ -59,6 +61,8 @@ class PageAllocator {
   // The caller formats the page next.
   [[nodiscard]] std::optional<PageId> allocate_page(bool is_node = false);
   void free_page(PageId page_id);
+  // The pages of the newest extent that have been allocated.
+  [[nodiscard]] PageRange get_recent_pages() const;
   [[nodiscard]] PackingPosition get_packing_position() const;
   void set_packing_position(const PackingPosition& position);
 

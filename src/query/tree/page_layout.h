@@ -6,7 +6,14 @@
 
 namespace redoguard {
 
-enum class PageType : uint8_t { kUnused = 0, kNode = 1, kOverflow = 2, kAllocation = 3 };
+enum class PageType : uint8_t {
+  kUnused = 0,
+  kNode = 1,
+  kOverflow = 2,
+  kAllocation = 3,
+  kRows = 4,
+  kDirectory = 5
+};
 
 inline constexpr size_t kTreeStampOffset = 8;
 

@@ -1,6 +1,7 @@
 #include "query/tree/restructuring.h"
 
 #include "common/base/check.h"
+#include "query/tree/bucket_editor.h"
 #include "query/tree/descent.h"
 #include "query/tree/page_allocator.h"
 #include "query/tree/sliced_state.h"
@@ -25,11 +26,6 @@ struct SplitPoint {
   Bytes separator;
 };
 
-// The shortest key with lower_key < key <= upper_key.
-Bytes make_separator(ByteSpan lower_key, ByteSpan upper_key) {
-  return Bytes(upper_key.substr(0, get_common_prefix_size(lower_key, upper_key) + 1));
-}
-
 // Whether the entries before `index` were inserted in key order, which the heap offsets show.
 bool is_ascending_run(const Node& leaf, size_t index) {
   if (index == 0 || (index < kAscendingRunLength && index < leaf.get_entry_count())) return false;
@@ -46,7 +42,8 @@ std::pair<NodeContent, NodeContent> divide_content(const NodeContent& content, c
                    content.level,
                    content.lower_fence,
                    point.separator,
-                   {content.entries.begin(), middle}};
+                   {content.entries.begin(), middle},
+                   content.directory_id};
   NodeContent right{content.tree_stamp,
                     content.level,
                     point.separator,
@@ -175,9 +172,14 @@ class PathEditor {
   }
 
   bool split_leaf(OpenNode& leaf) {
-    if (leaf.editor.get_page_id() == tree_.root || !should_defer_restructuring(run_, tree_))
-      return split_node(leaf);
-    auto [content, point] = plan_split(leaf, key_);
+    if (leaf.editor.get_page_id() == tree_.root) return grow_root(leaf.editor);
+    return split_leaf_at(leaf, plan_split(leaf, key_));
+  }
+
+  // The same for a leaf other than the root.
+  bool split_leaf_at(OpenNode& leaf, SplitPlan plan) {
+    if (!should_defer_restructuring(run_, tree_)) return split_child(leaf, plan);
+    auto& [content, point] = plan;
     const std::optional<PageId> sibling_id = move_to_new_sibling(leaf.editor, content, point);
     if (!sibling_id) return false;
     const bool is_new = provide_deferred_restructuring(run_, tree_)
@@ -197,7 +199,7 @@ class PathEditor {
 
   void merge_empty_leaf() {
     while (const std::optional<OpenNode> leaf = open_node(0)) {
-      if (leaf->editor.get_entry_count() != 0 || !merge_node(*leaf)) return;
+      if (leaf->editor.get_entry_count() != 0 || leaf->editor.is_bucket_head() || !merge_node(*leaf)) return;
       if (run_.control.is_sliced()) run_.control.count_work(kMergeWorkCount);
     }
   }
@@ -224,12 +226,33 @@ class PathEditor {
     if (appended.level != 0) appended.entries.front().key = appended.lower_fence;
     merged.entries.insert(merged.entries.end(), appended.entries.begin(), appended.entries.end());
     merged.upper_fence = appended.upper_fence;
+    // One of two leaves is empty and plain.
+    if (appended.directory_id != PageId{}) merged.directory_id = appended.directory_id;
     if (merged.get_size() > kPageBodySize) return false;
     left->write_content(merged);
     parent->editor.erase_entry(right_index);
     free_node(run_, tree_, right_id);
     run_.changes.report_changed_hint(parent->editor.get_page_id());
     if (merged.level != 0) run_.changes.report_changed_hint(left->get_page_id());
+    return true;
+  }
+
+  bool join_children(size_t first_index, size_t count) {
+    std::optional<OpenNode> parent = open_node(1);
+    if (!parent) return false;
+    std::vector<NodeEditor> leaves;
+    for (size_t index = first_index; index < first_index + count; ++index) {
+      if (const std::optional<NodeEditor> leaf = open_child(parent->editor.get_child(index)))
+        leaves.push_back(*leaf);
+    }
+    if (leaves.size() != count) return false;
+    leaves.front().write_content(
+        {tree_.stamp, 0, leaves.front().get_lower_fence(), leaves.back().get_upper_fence()});
+    for (size_t index = count - 1; index > 0; --index) {
+      write_field(run_.pages, leaves[index].get_page_id(), 0, PageType::kUnused);
+      parent->editor.erase_entry(first_index + index);
+    }
+    run_.changes.report_changed_hint(parent->editor.get_page_id());
     return true;
   }
 
@@ -324,15 +347,42 @@ void insert_with_splits(const RunContext& run, const TreeId& tree, const Entry& 
     if (make_room(leaf->editor, get_required_free_size(leaf->editor, entry))) {
       return leaf->editor.insert_entry(leaf->index, entry);
     }
-    if (!path.split_leaf(*leaf)) return;
+    if (flush_leaf(run, tree, leaf->editor, entry.key, leaf->index)) {
+      if (run.control.is_incomplete()) return;
+    } else if (!path.split_leaf(*leaf)) {
+      return;
+    }
   }
+}
+
+bool join_leaves(const RunContext& run, const TreeId& tree, ByteSpan key, size_t first_index, size_t count) {
+  return PathEditor(run, tree, key).join_children(first_index, count);
+}
+
+bool reset_leaf(const RunContext& run, const TreeId& tree, ByteSpan key, PageId directory_id) {
+  std::optional<OpenNode> leaf = PathEditor(run, tree, key).open_node(0);
+  if (!leaf) return false;
+  NodeContent content = leaf->editor.get_content_without_entries();
+  content.directory_id = directory_id;
+  leaf->editor.write_content(content);
+  return true;
+}
+
+bool split_empty_leaf(const RunContext& run, const TreeId& tree, ByteSpan separator) {
+  PathEditor path(run, tree, separator);
+  while (std::optional<OpenNode> leaf = path.open_node(0)) {
+    if (leaf->editor.get_lower_fence() == separator) return true;
+    if (!path.split_leaf_at(*leaf, {leaf->editor.get_content_without_entries(), {0, Bytes(separator)}}))
+      break;
+  }
+  return false;
 }
 
 void isolate_key_gap(const RunContext& run, const TreeId& tree, ByteSpan key) {
   PathEditor path(run, tree, key);
   while (std::optional<OpenNode> leaf = path.open_node(0)) {
     const size_t entry_count = leaf->editor.get_entry_count();
-    if (entry_count == 0 || leaf->editor.get_page_id() == tree.root) return;
+    if (entry_count == 0 || leaf->editor.get_page_id() == tree.root || leaf->editor.is_bucket_head()) return;
     // The rows after the gap move out first, and then the gap itself.
     const bool has_later_row = leaf->index < entry_count;
     const ByteSpan separator = has_later_row ? leaf->editor.get_entry(leaf->index).key : key;

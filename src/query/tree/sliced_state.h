@@ -20,6 +20,7 @@ struct SlicedTreeState {
   std::vector<uint64_t> private_tree_stamps;
   // The run has taken an extent that is still free for other transactions, so a site may delete its pages.
   bool has_free_extent = false;
+  absl::btree_map<uint64_t, size_t> wasted_leaf_hint_counts;  // By tree stamp; see bucket_hints.cc.
 };
 
 [[nodiscard]] inline SlicedTreeState* find_sliced_state(const RunContext& run) {

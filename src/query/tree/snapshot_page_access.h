@@ -26,8 +26,8 @@ class SnapshotPageAccess final : public PageAccess,
   static constexpr size_t kGenerationPageCount = 256;
   static constexpr size_t kGenerationValueSize = kGenerationPageCount * kPageSize;
 
-  // `random_seed` must differ between transactions: it determines tree and catalog stamps. Without
-  // `value_fetcher`, the run must not read a referenced value.
+  // `random_seed` must differ between transactions: it determines tree stamps and catalog version IDs.
+  // Without `value_fetcher`, the run must not read a referenced value.
   SnapshotPageAccess(PageFetcher fetcher, StreamIndex stream_count, uint64_t random_seed,
                      ValueFetcher value_fetcher = {});
   SnapshotPageAccess(const SnapshotPageAccess&) = delete;

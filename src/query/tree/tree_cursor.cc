@@ -36,23 +36,36 @@ std::pair<ByteSpan, std::optional<ByteSpan>> get_child_fences(const Node& parent
 TreeCursor::TreeCursor(TreeStore& store, const TreeId& tree, KeyRange range, ScanDirection direction)
     : store_(store), tree_(tree), range_(std::move(range)), direction_(direction) {}
 
+inline void TreeCursor::set_current_row(const Entry& entry) {
+  if (key_.size() != entry.key.size()) key_.resize(entry.key.size());
+  std::memcpy(key_.data(), entry.key.data(), entry.key.size());
+  stored_value_ = entry.value;
+  is_key_in_range_ = true;
+  if (RowObserver* observer = store_.get_run().row_observer) observer->record_scanned_row(tree_.stamp, key_);
+}
+
 bool TreeCursor::advance_row() {
   while (!is_finished_) {
     if (!is_leaf_current()) {
       seek_leaf();
       continue;
     }
+    if (is_in_bucket_) {
+      if (const std::optional<Entry> entry = window_.take_entry()) {
+        set_current_row(*entry);
+        return true;
+      }
+      ++finished_leaf_count_;
+      if (window_.is_section_end())
+        next_window_prefetch_ = std::min(next_window_prefetch_, finished_leaf_count_);
+      exclude_visited_range(window_.get_bounds().lower, window_.get_bounds().upper);
+      continue;
+    }
     const Node leaf(*leaf_);
     if (begin_index_ < end_index_) {
       row_index_ = is_forward() ? begin_index_++ : --end_index_;
-      const auto [key, stored_value] = leaf.load_entry(
-          entry_offsets_.empty() ? leaf.get_entry_offset(row_index_) : entry_offsets_[row_index_]);
-      if (key_.size() != key.size()) key_.resize(key.size());
-      std::memcpy(key_.data(), key.data(), key.size());
-      stored_value_ = stored_value;
-      is_key_in_range_ = true;
-      if (RowObserver* observer = store_.get_run().row_observer)
-        observer->record_scanned_row(tree_.stamp, key_);
+      set_current_row(leaf.load_entry(entry_offsets_.empty() ? leaf.get_entry_offset(row_index_)
+                                                             : entry_offsets_[row_index_]));
       return true;
     }
     ++finished_leaf_count_;
@@ -74,7 +87,7 @@ void TreeCursor::seek_leaf() {
   leaf_ = nullptr;
   if (std::exchange(is_key_in_range_, false)) {
     // If the caller erased the last row, the leaf is gone and advance_row never sees its end.
-    if (begin_index_ == end_index_) ++finished_leaf_count_;
+    if (is_in_bucket_ ? window_.is_empty() : begin_index_ == end_index_) ++finished_leaf_count_;
     if (is_forward()) {
       range_.lower.assign(key_).push_back('\0');
     } else {
@@ -90,31 +103,53 @@ void TreeCursor::seek_leaf() {
   const bool is_prefetch_due = finished_leaf_count_ >= next_leaf_prefetch_;
   // After the caller has changed a row, the next one is usually in the same leaf.
   SearchResult position;
-  if (store_.leaf_.is_writable && store_.leaf_.tree == tree_ && !is_prefetch_due) {
+  if (store_.leaf_.is_writable && store_.leaf_.tree == tree_ && !is_prefetch_due &&
+      !Node(*store_.leaf_.page).is_row_page()) {
     position = Node(*store_.leaf_.page).search_key(search);
   }
   if (!position.is_within_fences) {
     const NodeLocation location = find_node(store_.get_run(), tree_, search);
     if (location.page == nullptr) return skip_missing_node(location);
-    if (has_left_leaf) Node(*location.page).prefetch_heap();
-    if (is_prefetch_due) prefetch_leaves(Node(*location.page));
+    if (const Node leaf(*location.page); !leaf.is_bucket_head()) {
+      if (has_left_leaf) leaf.prefetch_heap();
+      if (is_prefetch_due) prefetch_leaves(leaf);
+    }
     store_.leaf_ = {tree_, location.page_id, location.page};
     position = location.position;
   }
 
   leaf_ = store_.leaf_.page;
   store_version_ = store_.version_;
+  is_in_bucket_ = Node(*leaf_).is_bucket_head();
+  if (is_in_bucket_) return open_bucket_window(search);
   entry_offsets_.clear();
   if (has_left_leaf) Node(*leaf_).list_entry_offsets(entry_offsets_);
   begin_index_ = is_forward() ? position.index : Node(*leaf_).search_key({range_.lower}).index;
   end_index_ = is_forward() ? Node(*leaf_).search_key({upper}).index : position.index;
 }
 
+void TreeCursor::open_bucket_window(const SearchKey& search) {
+  size_t read_ahead_count = 0;
+  if (finished_leaf_count_ >= next_window_prefetch_) {
+    read_ahead_count = std::min(finished_leaf_count_, kMaxPrefetchCount);
+    next_window_prefetch_ = finished_leaf_count_ + (read_ahead_count + 1) / 2;
+  }
+  if (window_.open_window(store_.get_run(), tree_, *leaf_, {range_.lower, range_.upper}, search,
+                          read_ahead_count))
+    return;
+  count_missing_node();
+  exclude_visited_range(window_.get_bounds().lower, window_.get_bounds().upper);
+}
+
+void TreeCursor::count_missing_node() {
+  is_finished_ = ++missing_node_count_ >= kMinMissingNodeLimit + finished_leaf_count_ * kReadAheadFactor;
+}
+
 void TreeCursor::exclude_visited_range(ByteSpan lower_fence, std::optional<ByteSpan> upper_fence) {
   leaf_ = nullptr;
   is_key_in_range_ = false;
   if (!is_forward()) {
-    range_.upper = lower_fence;
+    range_.upper = Bytes(lower_fence);
   } else if (upper_fence) {
     range_.lower = *upper_fence;
   } else {
@@ -123,8 +158,8 @@ void TreeCursor::exclude_visited_range(ByteSpan lower_fence, std::optional<ByteS
 }
 
 void TreeCursor::skip_missing_node(const NodeLocation& location) {
-  is_finished_ = location.parent == nullptr ||
-                 ++missing_node_count_ >= kMinMissingNodeLimit + finished_leaf_count_ * kReadAheadFactor;
+  count_missing_node();
+  is_finished_ |= location.parent == nullptr;
   if (is_finished_) return;
   const auto [lower_fence, upper_fence] = get_child_fences(Node(*location.parent), location.child_index);
   exclude_visited_range(lower_fence, upper_fence);
@@ -169,12 +204,18 @@ size_t TreeCursor::prefetch_leaf_batch(size_t max_count) {
 }
 
 void TreeCursor::prefetch_overflow_pages() {
-  const Node leaf(*leaf_);
+  const size_t max_count = get_prefetch_count(overflow_read_count_) - 1;
+  std::vector<ByteSpan> values{stored_value_};
+  if (is_in_bucket_) {
+    window_.append_next_values(max_count, values);
+  } else {
+    for (size_t distance = 1; distance <= std::min(end_index_ - begin_index_, max_count); ++distance)
+      values.push_back(
+          Node(*leaf_).get_entry(is_forward() ? row_index_ + distance : row_index_ - distance).value);
+  }
   std::vector<PageId> page_ids;
-  const size_t row_count = std::min(end_index_ - begin_index_ + 1, get_prefetch_count(overflow_read_count_));
   next_overflow_prefetch_ = overflow_read_count_;
-  for (size_t distance = 0; distance < row_count; ++distance) {
-    const ByteSpan value = leaf.get_entry(is_forward() ? row_index_ + distance : row_index_ - distance).value;
+  for (const ByteSpan value : values) {
     if (is_inline_value(value)) continue;
     append_first_overflow_pages(value, page_ids);
     ++next_overflow_prefetch_;

@@ -1,10 +1,10 @@
 #pragma once
 
+#include "query/tree/bucket_reader.h"
 #include "query/tree/tree_store.h"
 
 namespace redoguard {
 
-class Node;
 struct NodeLocation;
 
 // The keys with lower <= key < upper. The successor of a key is that key followed by a zero byte.
@@ -33,7 +33,11 @@ class TreeCursor {
  private:
   [[nodiscard]] bool is_forward() const { return direction_ == ScanDirection::kForward; }
   [[nodiscard]] bool is_leaf_current() const { return leaf_ != nullptr && store_version_ == store_.version_; }
+  void set_current_row(const Entry& entry);
   void seek_leaf();
+  void open_bucket_window(const SearchKey& search);
+  // Ends the scan if too many pages are missing.
+  void count_missing_node();
   void exclude_visited_range(ByteSpan lower_fence, std::optional<ByteSpan> upper_fence);
   void skip_missing_node(const NodeLocation& location);
   void prefetch_leaves(const Node& leaf);
@@ -49,6 +53,8 @@ class TreeCursor {
   bool is_key_in_range_ = false;  // `range_` does not yet exclude `key_`.
   bool is_finished_ = false;
   const Page* leaf_ = nullptr;
+  bool is_in_bucket_ = false;  // `leaf_` is a head, and `window_` has the rows. A window counts as a leaf.
+  BucketWindow window_;
   uint64_t store_version_ = 0;
   // The slots of `leaf_` that are in the range and not yet returned.
   size_t begin_index_ = 0;
@@ -63,6 +69,7 @@ class TreeCursor {
   size_t prefetched_leaf_count_ = 0;     // Includes the finished ones.
   std::optional<Bytes> prefetch_fence_;  // Where those end; empty at the end of the range.
   size_t next_leaf_prefetch_ = 1;        // The finished_leaf_count_ at which the next prefetch is due.
+  size_t next_window_prefetch_ = 2;      // The same for the row pages of a bucket.
   size_t next_overflow_prefetch_ = 2;    // The same for overflow_read_count_.
 };
 

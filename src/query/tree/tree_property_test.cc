@@ -4,6 +4,7 @@
 
 #include "query/tree/annotation.h"
 #include "query/tree/leaf_request.h"
+#include "query/tree/stored_value.h"
 #include "query/tree/testing/memory_pages.h"
 #include "query/tree/tree_cursor.h"
 
@@ -12,6 +13,8 @@ namespace {
 
 using Rows = std::map<Bytes, Bytes>;
 using RowList = std::vector<std::pair<Bytes, Bytes>>;
+
+constexpr uint64_t kPlainSeedCount = 40;
 
 enum class KeyShape { kInteger, kRandomBinary, kLongCommonPrefix, kMixedSize, kCount };
 
@@ -27,6 +30,8 @@ struct Operation {
 class TreePropertyTest : public testing::TestWithParam<uint64_t> {
  protected:
   size_t draw_below(size_t limit) { return random_() % limit; }
+
+  static bool has_buckets() { return GetParam() >= kPlainSeedCount; }
 
   Bytes draw_key() {
     const uint64_t number = draw_below(4) == 0 ? ++ascending_number_ : draw_below(3000);
@@ -51,6 +56,7 @@ class TreePropertyTest : public testing::TestWithParam<uint64_t> {
     constexpr std::array<size_t, 8> kSizeLimits{1, 9, 9, 200, 200, 1100, 1100, 9000};
     const size_t size = draw_below(500) == 0 ? draw_below(900'000) : draw_below(kSizeLimits[draw_below(8)]);
     Bytes value(draw_below(10) == 0 ? 4060 : size, static_cast<char>(random_()));
+    if (has_buckets() && draw_below(4) != 0) value.resize(draw_below(kMaxInlineValueSize));
     for (size_t index = 0; index < value.size(); index += 61) value[index] = static_cast<char>(random_());
     return value;
   }
@@ -181,7 +187,8 @@ class TreePropertyTest : public testing::TestWithParam<uint64_t> {
                       .has_outdated_hints = GetParam() % 3 != 0,
                       .missing_probability = GetParam() % 7 < 4 ? 0.3 : 0,
                       .random_seed = GetParam(),
-                      .is_sliced = GetParam() >= 24}};
+                      .is_sliced = has_buckets() ? GetParam() >= 47 : GetParam() >= 24,
+                      .max_plain_leaf_count = has_buckets() ? 2 : SIZE_MAX}};
   TreeStore store_;
   TreeId tree_ = kCatalogTree;
   Rows model_;
@@ -202,7 +209,9 @@ TEST_P(TreePropertyTest, MatchesOrderedMap) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, TreePropertyTest, testing::Range<uint64_t>(0, 40));
+INSTANTIATE_TEST_SUITE_P(Seeds, TreePropertyTest, testing::Range<uint64_t>(0, kPlainSeedCount));
+INSTANTIATE_TEST_SUITE_P(SeedsWithBuckets, TreePropertyTest,
+                         testing::Range<uint64_t>(kPlainSeedCount + 3, 50));
 
 }  // namespace
 }  // namespace redoguard

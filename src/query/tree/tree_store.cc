@@ -3,6 +3,9 @@
 #include <absl/container/inlined_vector.h>
 
 #include "query/tree/annotation.h"
+#include "query/tree/bucket_editor.h"
+#include "query/tree/bucket_hints.h"
+#include "query/tree/bucket_reader.h"
 #include "query/tree/descent.h"
 #include "query/tree/page_allocator.h"
 #include "query/tree/restructuring.h"
@@ -11,7 +14,7 @@
 namespace redoguard {
 namespace {
 
-constexpr size_t kCatalogStampOffset = 16;
+constexpr size_t kCatalogVersionIdOffset = 16;
 constexpr size_t kMaxAppendedRowCount = 64;
 
 void check_row_size(ByteSpan key, ByteSpan value) {
@@ -40,7 +43,7 @@ void TreeStore::attach_run(const RunContext& run) {
 }
 
 std::optional<ByteSpan> TreeStore::find_value(const TreeId& tree, ByteSpan key) {
-  const std::optional<RowPosition> position = locate_row(tree, key);
+  const std::optional<RowPosition> position = locate_row(tree, key, true);
   if (!position || !position->is_found) return std::nullopt;
   return load_value(*run_, tree, Node(*leaf_.page).get_entry(position->index).value, value_buffer_);
 }
@@ -61,7 +64,8 @@ size_t TreeStore::append_rows(const TreeId& tree, std::span<const Entry> rows,
   if (!leaf_.is_writable || leaf_.tree != tree || run_->row_observer != nullptr) return 0;
   NodeEditor leaf(run_->pages, leaf_.page_id, *leaf_.page);
   const size_t first_index = leaf.get_entry_count();
-  if (first_index == 0 || leaf_.row_index != first_index - 1) return 0;
+  if (first_index == 0 || leaf_.row_index != first_index - 1 || leaf.is_bucket_head() || leaf.is_row_page())
+    return 0;
   absl::InlinedVector<Entry, kMaxAppendedRowCount> entries;
   char stored_values[kPageBodySize];
   char* next_value = stored_values;
@@ -103,7 +107,7 @@ void TreeStore::prepare_bulk_insert(const TreeId& tree, ByteSpan key) {
 }
 
 void TreeStore::put_row(const TreeId& tree, ByteSpan key, ByteSpan value) {
-  if (const std::optional<RowPosition> position = locate_row(tree, key))
+  if (const std::optional<RowPosition> position = locate_row(tree, key, true))
     write_row(tree, key, value, *position);
 }
 
@@ -118,16 +122,25 @@ bool TreeStore::insert_derived_row(const TreeId& tree, ByteSpan key, ByteSpan va
   return !position || !position->is_found;
 }
 
+bool TreeStore::insert_new_derived_row(const TreeId& tree, ByteSpan key, ByteSpan value) {
+  const std::optional<RowPosition> position = locate_row_in_leaf(tree, key);
+  if (position && !position->is_found) write_row(tree, key, value, *position, false);
+  return !position || !position->is_found;
+}
+
 bool TreeStore::remove_row(const TreeId& tree, ByteSpan key, bool is_annotated) {
-  const std::optional<RowPosition> position = locate_row(tree, key);
+  const std::optional<RowPosition> position = locate_row(tree, key, true);
   if (!position || !position->is_found || !open_leaf_for_write()) return false;
   row_buffer_.assign(key);
   NodeEditor leaf(run_->pages, leaf_.page_id, *leaf_.page);
   if (is_annotated) annotate_row_change(*run_, RowOperation::kDelete, tree, row_buffer_);
   free_value(*run_, tree, leaf.get_entry(position->index).value);
   leaf.erase_entry(position->index);
-  if (leaf.get_entry_count() == 0) {
-    invalidate_pointers();
+  if (leaf.get_entry_count() != 0 || leaf.is_bucket_head()) return true;
+  invalidate_pointers();
+  if (leaf.is_row_page()) {
+    remove_empty_row_page(*run_, tree, leaf.get_page_id(), row_buffer_);
+  } else {
     remove_empty_leaf(*run_, tree, row_buffer_);
   }
   return true;
@@ -151,21 +164,33 @@ void TreeStore::drop_tree(const TreeId& tree) {
   annotate_row_change(*run_, RowOperation::kDropTree, tree);
 }
 
-std::optional<uint64_t> read_catalog_stamp(const RunContext& run) {
+std::optional<uint64_t> read_catalog_version_id(const RunContext& run) {
   const Page* guard = run.pages.read_page(get_guard_page(run.stream));
   if (guard == nullptr) return std::nullopt;
-  return load_field<uint64_t>(*guard, kCatalogStampOffset);
+  return load_field<uint64_t>(*guard, kCatalogVersionIdOffset);
 }
 
-void TreeStore::bump_catalog_stamp() {
+void TreeStore::bump_catalog_version_id() {
   const uint64_t stamp = run_->control.generate_random() | 1;
   for (StreamIndex stream = 0; stream < run_->stream_count; ++stream) {
     if (run_->pages.open_page_for_write(get_guard_page(stream)) == nullptr) continue;
-    write_field(run_->pages, get_guard_page(stream), kCatalogStampOffset, stamp);
+    write_field(run_->pages, get_guard_page(stream), kCatalogVersionIdOffset, stamp);
   }
 }
 
-std::optional<TreeStore::RowPosition> TreeStore::locate_row(const TreeId& tree, ByteSpan key) {
+std::optional<TreeStore::RowPosition> TreeStore::locate_row(const TreeId& tree, ByteSpan key,
+                                                            bool expects_row) {
+  const std::optional<RowPosition> position = locate_row_in_leaf(tree, key, expects_row);
+  if (!position || position->is_found || !Node(*leaf_.page).is_bucket_head()) return position;
+  const BucketRow row = find_bucket_row(*run_, tree, Node(*leaf_.page).get_directory_id(), key);
+  if (row.outcome == BucketRow::Outcome::kAbsent) return position;
+  if (row.outcome == BucketRow::Outcome::kPageMissing) return std::nullopt;
+  leaf_ = {tree, row.page_id, row.page, false, row.index};
+  return RowPosition{row.index, true};
+}
+
+std::optional<TreeStore::RowPosition> TreeStore::locate_row_in_leaf(const TreeId& tree, ByteSpan key,
+                                                                    bool expects_row) {
   if (run_->row_observer != nullptr) run_->row_observer->record_row_access(tree.stamp, key);
   start_row_operation();
   const auto [page_id, row_index] = std::exchange(leaf_hint_, {});
@@ -177,6 +202,12 @@ std::optional<TreeStore::RowPosition> TreeStore::locate_row(const TreeId& tree, 
   }
   if (leaf_.page != nullptr && leaf_.tree == tree) {
     if (const std::optional<RowPosition> position = search_cached_leaf(key)) return position;
+  }
+  if (expects_row && run_->control.is_sliced()) {
+    const BucketRow row = find_bucket_row_by_hints(*run_, tree, key);
+    leaf_ = {tree, row.page_id, row.page, false, row.index};
+    if (row.outcome == BucketRow::Outcome::kFound) return RowPosition{row.index, true};
+    if (row.outcome == BucketRow::Outcome::kPageMissing) return std::nullopt;
   }
   const NodeLocation location = find_node(*run_, tree, {key});
   leaf_ = {tree, location.page_id, location.page, false, location.position.index};
@@ -190,7 +221,7 @@ std::optional<TreeStore::RowPosition> TreeStore::search_cached_leaf(ByteSpan key
   if (leaf_.row_index < leaf.get_entry_count() && leaf.get_entry(leaf_.row_index).key == key)
     return RowPosition{leaf_.row_index, true};
   const SearchResult position = leaf.search_key({key});
-  if (!position.is_within_fences) return std::nullopt;
+  if (!position.is_within_fences || (!position.is_found && leaf.is_row_page())) return std::nullopt;
   leaf_.row_index = position.index;
   return RowPosition{position.index, position.is_found};
 }
@@ -207,6 +238,7 @@ void TreeStore::write_row(const TreeId& tree, ByteSpan key, ByteSpan value, RowP
   check_row_size(key, value);
   if (!open_leaf_for_write()) return;
   NodeEditor leaf(run_->pages, leaf_.page_id, *leaf_.page);
+  const bool is_in_row_page = leaf.is_row_page();
   const auto [old_key, old_value] = position.is_found ? leaf.get_entry(position.index) : Entry{};
   if (position.is_found && overwrite_value(*run_, tree, leaf, old_value, value)) {
     if (is_annotated) annotate_row_change(*run_, RowOperation::kUpdate, tree, old_key, old_value);
@@ -222,8 +254,11 @@ void TreeStore::write_row(const TreeId& tree, ByteSpan key, ByteSpan value, RowP
     free_value(*run_, tree, old_value);
     if (leaf.replace_value(position.index, entry.value)) return;
     leaf.erase_entry(position.index);
+    if (is_in_row_page && leaf.get_entry_count() == 0)
+      remove_empty_row_page(*run_, tree, leaf.get_page_id(), entry.key);
   }
-  const bool needs_room = get_required_free_size(leaf, entry) > leaf.get_free_size();
+  // A row that outgrows a row page moves to the head of its bucket.
+  const bool needs_room = is_in_row_page || get_required_free_size(leaf, entry) > leaf.get_free_size();
   if (!needs_room) leaf.insert_entry(position.index, entry);
   if (!position.is_found && is_annotated) {
     const bool is_new_page = run_->changes.is_new_page(leaf_.page_id);

@@ -12,7 +12,7 @@ struct Entry;
 
 // Every transaction that uses a cached TreeId calls this first. Equal stamps mean equal catalogs. The stamp
 // of a new database is 0. Empty if the guard page is missing.
-[[nodiscard]] std::optional<uint64_t> read_catalog_stamp(const RunContext& run);
+[[nodiscard]] std::optional<uint64_t> read_catalog_version_id(const RunContext& run);
 
 // Ordered maps from byte keys to byte values, as one transaction sees them. Keys compare like memcmp.
 //
@@ -56,21 +56,26 @@ class TreeStore {
   bool erase_row(const TreeId& tree, ByteSpan key) { return remove_row(tree, key, true); }
   // For a row that other rows determine, such as an index entry. These changes have no annotation.
   [[nodiscard]] bool insert_derived_row(const TreeId& tree, ByteSpan key, ByteSpan value);
+  // The same if the caller knows that `key` is absent, which saves the search of a bucket. It may return true
+  // for an existing key, and the tree is then corrupt.
+  [[nodiscard]] bool insert_new_derived_row(const TreeId& tree, ByteSpan key, ByteSpan value);
   void erase_derived_row(const TreeId& tree, ByteSpan key) { remove_row(tree, key, false); }
 
   // If a page is missing, returns an identifier on which every operation does nothing.
   [[nodiscard]] TreeId create_tree();
-  // The same transaction must remove every stored reference to `tree` and call bump_catalog_stamp.
+  // The same transaction must remove every stored reference to `tree` and call bump_catalog_version_id.
   void drop_tree(const TreeId& tree);
 
-  [[nodiscard]] std::optional<uint64_t> get_catalog_stamp() const { return read_catalog_stamp(*run_); }
+  [[nodiscard]] std::optional<uint64_t> get_catalog_version_id() const {
+    return read_catalog_version_id(*run_);
+  }
   // Every transaction that changes the catalog calls this. It stores a new random stamp for all streams.
-  void bump_catalog_stamp();
+  void bump_catalog_version_id();
 
  private:
   friend class TreeCursor;
 
-  // The leaf of the last operation.
+  // The leaf or row page of the last operation.
   struct CachedLeaf {
     TreeId tree;
     PageId page_id;
@@ -83,9 +88,12 @@ class TreeStore {
     bool is_found = false;
   };
 
-  // Sets `leaf_`. Empty if a page is missing.
-  std::optional<RowPosition> locate_row(const TreeId& tree, ByteSpan key);
-  // Empty if `leaf_` does not cover `key`.
+  // Sets `leaf_` to the page of the row, or to the leaf that would take it. Empty if a page is missing.
+  // With `expects_row`, a sliced run first tries to lock only a row page; see bucket_hints.h.
+  std::optional<RowPosition> locate_row(const TreeId& tree, ByteSpan key, bool expects_row = false);
+  // The same, but it may ignore the rows of sorted runs.
+  std::optional<RowPosition> locate_row_in_leaf(const TreeId& tree, ByteSpan key, bool expects_row = false);
+  // Empty if `leaf_` does not cover `key`, or is a row page without it.
   std::optional<RowPosition> search_cached_leaf(ByteSpan key);
   bool open_leaf_for_write();
   void write_row(const TreeId& tree, ByteSpan key, ByteSpan value, RowPosition position,

@@ -254,11 +254,11 @@ TEST_F(TreeStoreTest, DroppedExtentsReturnToTheirHomeStreams) {
 }
 
 TEST_F(TreeStoreTest, SchemaChangeReachesTheGuardOfEveryStream) {
-  run_transaction([&] { EXPECT_EQ(store_.get_catalog_stamp(), 0); });
-  run_transaction([&] { store_.bump_catalog_stamp(); });
+  run_transaction([&] { EXPECT_EQ(store_.get_catalog_version_id(), 0); });
+  run_transaction([&] { store_.bump_catalog_version_id(); });
   std::set<uint64_t> stamps;
   for (StreamIndex index = 0; index < kStreamCount; ++index) {
-    run_transaction([&] { stamps.insert(store_.get_catalog_stamp().value()); }, index);
+    run_transaction([&] { stamps.insert(store_.get_catalog_version_id().value()); }, index);
   }
   ASSERT_EQ(stamps.size(), 1);
   EXPECT_NE(*stamps.begin(), 0);

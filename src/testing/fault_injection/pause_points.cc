@@ -11,7 +11,8 @@
 #include <fstream>
 
 #include "cluster/shipping/messages.h"
-#include "common/protocol/value_messages.h"
+#include "common/protocol/checkpoint_messages.h"
+#include "common/protocol/snapshot_hold_messages.h"
 #include "common/runtime/client_connection.h"
 #include "testing/fault_injection/loop_stall.h"
 
@@ -38,6 +39,7 @@ std::string_view get_request_name(uint16_t type) {
     case ResetStreams::kType:
       return "ResetStreams";
     case ReadPages::kType:
+    case SourceRead<ReadPages>::kType:
       return "ReadPages";
     case WritePages::kType:
       return "WritePages";
@@ -46,13 +48,16 @@ std::string_view get_request_name(uint16_t type) {
     case WriteCheckpoint::kType:
       return "WriteCheckpoint";
     case ReadSegment::kType:
+    case SourceRead<ReadSegment>::kType:
       return "ReadSegment";
     case WriteSegment::kType:
       return "WriteSegment";
-    case StoreBackupClaim::kType:
-      return "StoreBackupClaim";
-    case RemoveBackupClaim::kType:
-      return "RemoveBackupClaim";
+    case StoreHold::kType:
+      return "StoreHold";
+    case ReleaseHold::kType:
+      return "ReleaseHold";
+    case HoldSnapshot::kType:
+      return "HoldSnapshot";
     default:
       return {};
   }
@@ -94,8 +99,11 @@ class PausingConnection final : public Connection {
   void set_handlers(Handlers handlers) override {
     handlers.on_message = [this, on_message = std::move(handlers.on_message)](const Message& message) {
       const auto request = pending_requests_.extract(message.request_id);
-      if (request && message.type == kResponseMessageType) {
-        for (const std::string_view name : request.mapped()) pause_if_requested("after", name);
+      if (request) {
+        for (const std::string_view name : request.mapped()) {
+          // Storage refuses the page reads of a copy whose source is being seeded.
+          if (message.type == kResponseMessageType || name == "ReadPages") pause_if_requested("after", name);
+        }
       }
       on_message(message);
     };
@@ -131,7 +139,8 @@ std::unique_ptr<Connection> open_client_connection(EventLoop& loop, const Addres
   static const char* const directory = std::getenv("REDOGUARD_PAUSE_POINTS");
   std::unique_ptr<Connection> connection = loop.open_connection(address);
   if (directory != nullptr) enable_loop_stall(loop, directory);
-  if (directory == nullptr || address.instance != InstanceId{}) return connection;
+  if (directory == nullptr || (address.instance != InstanceId{} && address.service != Service::kApplier))
+    return connection;
   return std::make_unique<PausingConnection>(std::move(connection),
                                              fmt::format("{}/{}", directory, address.site));
 }

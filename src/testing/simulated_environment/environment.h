@@ -39,6 +39,9 @@ class Environment {
     return clock_slew_divisor_ == 0 ? 1 : 1 + scheduler_.draw_element({-1.0, 0.0, 1.0}) / clock_slew_divisor_;
   }
 
+  // Applies to every process of `host`. The reference stays valid.
+  [[nodiscard]] Duration& get_wall_clock_offset(const Host& host) { return wall_clock_offsets_[host]; }
+
   // The loop whose iteration is running, if any.
   [[nodiscard]] const SimulatedLoop* get_current_loop() const { return current_loop_; }
   void set_current_loop(const SimulatedLoop* loop) { current_loop_ = loop; }
@@ -46,6 +49,7 @@ class Environment {
  private:
   Scheduler scheduler_;
   Network network_;
+  std::map<Host, Duration> wall_clock_offsets_;
   std::list<SimulatedProcess> processes_;
   const SimulatedLoop* current_loop_ = nullptr;
   int clock_slew_divisor_ = 0;

@@ -124,11 +124,9 @@ std::vector<StoreMemberStatus> MemoryStore::get_member_statuses(const Host& clie
     const Host host = get_member_host(site);
     const bool is_reachable = down_count == 0 && network_.get_link(client, host).cut_count == 0 &&
                               network_.get_link(host, client).cut_count == 0;
-    statuses.push_back({site,
-                        is_reachable,
+    statuses.push_back({site, is_reachable,
                         is_reachable && reaches_majority(site) && scheduler_.get_time() >= outage_end_time_,
-                        {},
-                        latency_});
+                        site == slow_member_ ? latency_ : Duration::zero(), latency_});
   }
   return statuses;
 }

@@ -37,6 +37,8 @@ class MemoryStore {
   void start_outage(Duration duration) { outage_end_time_ = scheduler_.get_time() + duration; }
   // Every answer of a transaction or a probe takes this much longer.
   void set_latency(Duration latency) { latency_ = latency; }
+  // Probes report that latency as the round trip to the member of `site`.
+  void set_slow_member(const std::string& site) { slow_member_ = site; }
   // The last site that a client has asked for. It has no effect on the store.
   [[nodiscard]] const std::string& get_leader_site() const { return leader_site_; }
   void enable_anomalies() { anomaly_percent_ = 3; }
@@ -60,6 +62,7 @@ class MemoryStore {
   std::map<std::string, int> down_counts_;
   Duration outage_end_time_{};
   Duration latency_{};
+  std::string slow_member_;
   std::string leader_site_;
   uint32_t anomaly_percent_ = 0;
   std::set<std::string> suspended_members_;

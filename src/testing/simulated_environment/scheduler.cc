@@ -32,6 +32,7 @@ bool Scheduler::run_until(const std::function<bool()>& condition, Duration timeo
     const std::function<void()> event = std::exchange(events_[entry.event_index], nullptr);
     free_event_indexes_.push_back(entry.event_index);
     event();
+    if (event_count_ % 4096 == 0 && progress_observer_) progress_observer_();
   }
   return true;
 }

@@ -23,6 +23,8 @@ class Scheduler {
   bool run_until(const std::function<bool()>& condition, Duration timeout);
   void run_for(Duration duration);
   void discard_events();
+  // Calls `observer` after every 4,096 events. That does not change the run.
+  void set_progress_observer(std::function<void()> observer) { progress_observer_ = std::move(observer); }
 
   [[nodiscard]] uint64_t generate_random() { return random_(); }
   [[nodiscard]] uint64_t draw_below(uint64_t limit) { return random_() % limit; }
@@ -65,6 +67,7 @@ class Scheduler {
   uint64_t last_sequence_ = 0;
   uint64_t event_count_ = 0;
   uint64_t trace_hash_ = 0;
+  std::function<void()> progress_observer_;
 };
 
 }  // namespace redoguard

@@ -8,7 +8,8 @@ SimulatedProcess::SimulatedProcess(Environment& environment, Host host)
     : environment_(environment),
       host_(std::move(host)),
       clock_offset_(environment.get_scheduler().draw_duration(1min, 1000h)),
-      clock_rate_(environment.draw_clock_rate()) {}
+      clock_rate_(environment.draw_clock_rate()),
+      wall_clock_offset_(environment.get_wall_clock_offset(host_)) {}
 
 EventLoop& SimulatedProcess::create_loop(const std::string& name) { return loops_.emplace_back(*this, name); }
 

@@ -28,7 +28,6 @@ class SimulatedProcess final : public Runtime {
   void crash_process();
   void pause_process() { is_paused_ = true; }
   void resume_process();
-  void shift_wall_clock(Duration offset) { wall_clock_offset_ += offset; }
   // Of the monotonic clock, which does not jump. Timers that have started keep their simulated times.
   void set_clock_rate(double rate);
   // `handler` runs as its own event after terminate_process.
@@ -58,7 +57,7 @@ class SimulatedProcess final : public Runtime {
   bool is_paused_ = false;
   Duration clock_offset_;
   double clock_rate_;
-  Duration wall_clock_offset_{};
+  const Duration& wall_clock_offset_;
   std::string termination_reason_;
   std::function<void(const std::string&)> termination_handler_;
 };

@@ -106,7 +106,7 @@ TEST(FrameTimeTest, FrameOfALargeRecordCoversTheCommitsBeforeItsTime) {
         settings.instance.writer = {};
         // Programs run at their origin, and a record waits for its round while other instances commit.
         settings.instance.log.min_placement_access_count = 1'000'000;
-        settings.instance.log.round_interval = 20ms;
+        settings.instance.log.group_commit_interval = 20ms;
       }});
 }
 

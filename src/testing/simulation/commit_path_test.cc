@@ -165,34 +165,94 @@ TEST(CommitPathTest, SurvivorLearnsTheOutcomeOfEachPaymentOfAnExecutorThatLeaves
       {.adjust_settings = use_forwarding});
 }
 
-// The payment reaches its executor 20 ms after the death of its origin, and the new view after 80 ms.
-void read_payment_after_origin_death(Scenario& scenario, bool is_short_read) {
+TEST(CommitPathTest, SurvivorsLearnTheOutcomeOfEachPaymentOfAnExecutorThatLosesItsStorageLink) {
+  for (const bool is_one_way : {false, true}) {
+    check_scenario(
+        [=](Scenario& scenario) {
+          ConflictingPayments payments(scenario);
+          Network& network = scenario.environment.get_network();
+          network.cut_link({"a"}, kExecutor);
+          if (!is_one_way) network.cut_link(kExecutor, {"a"});
+          const size_t first_index = payments.submit_payments(20ms, 2ms);
+          const size_t end_index = scenario.history.attempts.size();
+          scenario.run_for(2s);
+          for (const Host& host : {kOrigin, kOtherOrigin}) {
+            std::ignore =
+                payments.collect_outcomes(first_index, end_index, host, failure_timing::kMaxRecoveryTime,
+                                          {CommitOutcome::kCommitted, CommitOutcome::kUnavailable});
+          }
+          network.heal_link({"a"}, kExecutor);
+          if (!is_one_way) network.heal_link(kExecutor, {"a"});
+        },
+        {.adjust_settings = use_forwarding});
+  }
+}
+
+TEST(CommitPathTest, OriginsLearnTheOutcomesOfAnExecutorWhoseStorageLinkReturnsBeforeItsEviction) {
+  check_scenario(
+      [](Scenario& scenario) {
+        ConflictingPayments payments(scenario);
+        Network& network = scenario.environment.get_network();
+        network.cut_link({"a"}, kExecutor);
+        const size_t first_index = payments.submit_payments(20ms, 2ms);
+        const size_t end_index = scenario.history.attempts.size();
+        scenario.run_for(750ms);
+        network.heal_link({"a"}, kExecutor);
+        scenario.run_for(2s);
+        for (const Host& host : {kOrigin, kOtherOrigin}) {
+          std::ignore = payments.collect_outcomes(first_index, end_index, host, 2s,
+                                                  {CommitOutcome::kCommitted, CommitOutcome::kUnavailable});
+        }
+      },
+      {.adjust_settings = use_forwarding});
+}
+
+enum class ReadPath : uint8_t { kSnapshot, kWriter, kCache };
+
+// `callback` gets whether the read was answered with the payment.
+void read_payment(Scenario& scenario, const Host& host, ReadPath path, const Payment& payment,
+                  const std::function<void(std::optional<bool>)>& callback) {
+  if (path == ReadPath::kSnapshot) {
+    return scenario.workload.submit_query(
+        host, {.payment_ids = {payment.id}}, [=](const CompletedRead* read) {
+          callback(read != nullptr ? std::optional(read->result.payments.at(payment.id).has_value())
+                                   : std::nullopt);
+        });
+  }
+  scenario.workload.submit_program(
+      host, {Program::Kind::kLookUp, payment},
+      [=](const CommitAttempt& lookup) {
+        const bool is_answered = lookup.outcome == CommitOutcome::kRolledBack;
+        callback(is_answered ? std::optional(lookup.output.payments.at(payment.id).has_value())
+                             : std::nullopt);
+      },
+      path == ReadPath::kCache);
+}
+
+// The payment reaches its executor 20 ms after the death of its origin, and the new view after 80 ms. The
+// origin answers probes for earlier reads until its death, and no such answer may serve a later read.
+void read_payment_after_origin_death(Scenario& scenario, ReadPath path) {
   ConflictingPayments payments(scenario);
   scenario.environment.set_thread_stalls(0, 1ms);
   scenario.workload.submit_query(kOtherOrigin, {.scans_accounts = true}, [](const auto*) {});
   scenario.run_for(100ms);
   Network& network = scenario.environment.get_network();
+  const uint64_t cached_lookup_count = scenario.workload.get_cached_lookup_count();
   network.get_link(kOrigin, kExecutor).extra_delay = 60ms;
   payments.submit_payment(kOrigin);
   const Payment payment = scenario.history.attempts.back().program.payment;
-  scenario.run_for(100ms);
+  for (int count = 0; count < 50; ++count) {
+    read_payment(scenario, kOtherOrigin, path, payment, [](std::optional<bool>) {});
+    scenario.run_for(2ms);
+  }
+  EXPECT_EQ(scenario.workload.get_cached_lookup_count() > cached_lookup_count, path == ReadPath::kCache);
   for (const Host& host : {kExecutor, kOtherOrigin}) network.get_link({"a"}, host).extra_delay = 80ms;
   scenario.cluster.stop_host(kOrigin);
 
-  const auto is_missing = std::make_shared<bool>();
-  if (is_short_read) {
-    scenario.workload.submit_program(
-        kOtherOrigin, {Program::Kind::kLookUp, payment}, [=](const CommitAttempt& lookup) {
-          *is_missing =
-              lookup.outcome == CommitOutcome::kRolledBack && !lookup.output.payments.at(payment.id);
-        });
-  } else {
-    *is_missing = true;
-    scenario.workload.submit_query(kOtherOrigin, {.payment_ids = {payment.id}},
-                                   [=](const CompletedRead* read) {
-                                     *is_missing = read == nullptr || !read->result.payments.at(payment.id);
-                                   });
-  }
+  // Only a snapshot must be answered.
+  const auto is_missing = std::make_shared<bool>(path == ReadPath::kSnapshot);
+  read_payment(scenario, kOtherOrigin, path, payment,
+               [=](std::optional<bool> is_found) { *is_missing = is_found ? !*is_found : *is_missing; });
   scenario.run_for(200ms);
   for (const Host& host : {kExecutor, kOtherOrigin}) network.get_link({"a"}, host).extra_delay = {};
   network.get_link(kOrigin, kExecutor).extra_delay = {};
@@ -208,13 +268,67 @@ void read_payment_after_origin_death(Scenario& scenario, bool is_short_read) {
 }
 
 TEST(CommitPathTest, PaymentOfADeadOriginDoesNotCommitAfterASnapshotHasMissedIt) {
-  check_scenario([](Scenario& scenario) { read_payment_after_origin_death(scenario, false); },
+  check_scenario([](Scenario& scenario) { read_payment_after_origin_death(scenario, ReadPath::kSnapshot); },
                  {.adjust_settings = use_forwarding});
 }
 
-TEST(CommitPathTest, PaymentOfADeadOriginDoesNotCommitAfterAShortReadHasMissedIt) {
-  check_scenario([](Scenario& scenario) { read_payment_after_origin_death(scenario, true); },
+TEST(CommitPathTest, PaymentOfADeadOriginDoesNotCommitAfterAPointLookupHasMissedIt) {
+  check_scenario([](Scenario& scenario) { read_payment_after_origin_death(scenario, ReadPath::kWriter); },
                  {.adjust_settings = use_forwarding});
+}
+
+TEST(CommitPathTest, PaymentOfADeadOriginDoesNotCommitAfterACachedLookupHasMissedIt) {
+  check_scenario([](Scenario& scenario) { read_payment_after_origin_death(scenario, ReadPath::kCache); },
+                 {.adjust_settings = use_forwarding});
+}
+
+// The reader's commit point lags behind that of the applier's instance.
+TEST(CommitPathTest, CachedLookupDoesNotMissAPaymentThatAnotherInstanceHasShown) {
+  check_scenario(
+      [](Scenario& scenario) {
+        const ConflictingPayments payments(scenario);
+        scenario.environment.set_thread_stalls(0, 1ms);
+        const Payment accounts = scenario.workload.draw_payment(0).payment;
+        // Its message is short, because the simulator's cached lookups read no large values.
+        const auto submit_payment = [&] {
+          Program program{.payment = scenario.workload.draw_payment(0).payment, .message_size = 100};
+          program.payment.source = accounts.source;
+          program.payment.destination = accounts.destination;
+          scenario.workload.submit_program(kExecutor, program, [](const CommitAttempt&) {});
+          return program.payment;
+        };
+        const Payment earlier_payment = submit_payment();
+        const Host applier{"a", scenario.cluster.get_node(kOrigin).instance->get_view()->applier.instance};
+        const Host reader = applier == kOrigin ? kOtherOrigin : kOrigin;
+        const uint64_t cached_lookup_count = scenario.workload.get_cached_lookup_count();
+        for (int count = 0; count < 50; ++count) {
+          read_payment(scenario, reader, ReadPath::kCache, earlier_payment, [](std::optional<bool>) {});
+          scenario.run_for(5ms);
+        }
+        EXPECT_GT(scenario.workload.get_cached_lookup_count(), cached_lookup_count);
+        Network& network = scenario.environment.get_network();
+        network.get_link(applier, reader).extra_delay = 30ms;
+        const auto found_count = std::make_shared<int>();
+        for (int count = 0; count < 10; ++count) {
+          const Payment payment = submit_payment();
+          const auto is_shown = std::make_shared<bool>();
+          while (!*is_shown) {
+            read_payment(scenario, applier, ReadPath::kCache, payment,
+                         [=](std::optional<bool> is_found) { *is_shown |= is_found.value_or(false); });
+            scenario.run_for(1ms);
+          }
+          read_payment(scenario, reader, ReadPath::kCache, payment, [=](std::optional<bool> is_found) {
+            *found_count += is_found.value_or(false) ? 1 : 0;
+          });
+          scenario.run_for(300ms);
+          // It loads a page that the payment has split.
+          read_payment(scenario, reader, ReadPath::kCache, payment, [](std::optional<bool>) {});
+          scenario.run_for(100ms);
+        }
+        EXPECT_EQ(*found_count, 10);
+        network.get_link(applier, reader).extra_delay = {};
+      },
+      {.adjust_settings = use_forwarding});
 }
 
 TEST(CommitPathTest, OpenReadSurvivesThePauseAndEvictionOfItsInstance) {

@@ -29,7 +29,7 @@ void use_two_streams(ClusterSettings& settings) {
   applier.checkpoint_interval = applier.idle_checkpoint_interval = 1h;
 }
 
-SimulationOptions make_options(Mutation mutation = Mutation::kNone) {
+SimulationOptions make_early_shipping_options(Mutation mutation = Mutation::kNone) {
   return {.mutation = mutation, .adjust_settings = use_two_streams};
 }
 
@@ -128,7 +128,7 @@ bool has_payment(Scenario& scenario, const CommitAttempt& attempt, const Host& h
 }
 
 TEST(EarlyShippingMutationTest, ReplyWaitsForTheFlushOfThePrimary) {
-  SimulationOptions options = make_options(Mutation::kReplyWithoutPrimaryFlush);
+  SimulationOptions options = make_early_shipping_options(Mutation::kReplyWithoutPrimaryFlush);
   options.checks_protection_of_mutation = false;
   check_scenario_with_mutation(
       [](Scenario& scenario) {
@@ -149,7 +149,7 @@ TEST(EarlyShippingMutationTest, StandbyAppliesOnlyWhatThePrimaryHasFlushed) {
           throw Violation("a commit with one copy is readable");
         scenario.cluster.get_disk("a").set_hanging(false);
       },
-      make_options(Mutation::kApplyWithoutPrimaryFlush), "one copy is readable");
+      make_early_shipping_options(Mutation::kApplyWithoutPrimaryFlush), "one copy is readable");
 }
 
 void fail_over_without_standby(Scenario& scenario) {
@@ -181,7 +181,7 @@ TEST(EarlyShippingMutationTest, PromotedStandbyRevealsAnUnflushedCommitOnlyOnceI
         EXPECT_TRUE(has_payment(scenario, attempt, host));
         scenario.start_site("a");
       },
-      make_options(Mutation::kRevealKeptRecords), "revealed a commit with one copy");
+      make_early_shipping_options(Mutation::kRevealKeptRecords), "revealed a commit with one copy");
 }
 
 TEST(EarlyShippingTest, PromotedStandbyServesTheLastCommitOfAnIdlePrimaryWithoutAStandby) {
@@ -194,7 +194,7 @@ TEST(EarlyShippingTest, PromotedStandbyServesTheLastCommitOfAnIdlePrimaryWithout
         EXPECT_TRUE(has_payment(scenario, attempt, {"b", {1}}));
         for (const char* site : {"a", "c"}) scenario.start_site(site);
       },
-      make_options());
+      make_early_shipping_options());
 }
 
 TEST(EarlyShippingMutationTest, RestartedPrimaryCopiesItsUnflushedFrames) {
@@ -207,7 +207,7 @@ TEST(EarlyShippingMutationTest, RestartedPrimaryCopiesItsUnflushedFrames) {
         cluster.expect_commit();
         EXPECT_TRUE(has_payment(scenario, attempt));
       },
-      make_options(Mutation::kShipEarlyToAll), "site a was not promoted");
+      make_early_shipping_options(Mutation::kShipEarlyToAll), "site a was not promoted");
 }
 
 // Otherwise site b would need a rejoin before it protects commits.
@@ -224,7 +224,7 @@ TEST(EarlyShippingTest, ForcedPromotionOfThePrimaryCopiesFromAReachableStandby) 
         EXPECT_TRUE(has_payment(scenario, attempt));
         set_site_power(scenario, {"c"}, true);
       },
-      make_options());
+      make_early_shipping_options());
 }
 
 TEST(EarlyShippingTest, StandbyThatIsAheadTakesOverFromDeadStorageAtOnce) {
@@ -238,7 +238,7 @@ TEST(EarlyShippingTest, StandbyThatIsAheadTakesOverFromDeadStorageAtOnce) {
         cluster.expect_commit();
         scenario.cluster.start_host({"a"});
       },
-      make_options());
+      make_early_shipping_options());
 }
 
 TEST(EarlyShippingMutationTest, FramesThatDieWithTheirWriterReachNoStandby) {
@@ -258,7 +258,7 @@ TEST(EarlyShippingMutationTest, FramesThatDieWithTheirWriterReachNoStandby) {
         cluster.expect_commit();
         scenario.cluster.start_host(kSecondInstance);
       },
-      make_options(Mutation::kShipBeforeAccepted), "no commit");
+      make_early_shipping_options(Mutation::kShipBeforeAccepted), "no commit");
 }
 
 TEST(EarlyShippingMutationTest, StandbyBeforeItsBarrierGetsOnlyDurableFrames) {
@@ -268,15 +268,17 @@ TEST(EarlyShippingMutationTest, StandbyBeforeItsBarrierGetsOnlyDurableFrames) {
         cluster.change_protection(ProtectionMode::kMaximumPerformance);
         Network& network = scenario.environment.get_network();
         for (const Host& host : scenario.cluster.list_processes("b")) network.cut_link(kSecondInstance, host);
+        network.set_service_cut(kSecondInstance, {"a", {1}}, Service::kRelay, true);
         cluster.change_protection(ProtectionMode::kMaximumProtection);
         scenario.cluster.get_disk("a").set_hanging(true, "redo-");
         scenario.run_for(LogSettings().heartbeat_interval + 100ms);
         cluster.restart_city();
         for (const Host& host : scenario.cluster.list_processes("b"))
           network.heal_link(kSecondInstance, host);
+        network.set_service_cut(kSecondInstance, {"a", {1}}, Service::kRelay, false);
         cluster.expect_commit();
       },
-      make_options(Mutation::kShipEarlyBeforeBarrier), "site a has an old disk");
+      make_early_shipping_options(Mutation::kShipEarlyBeforeBarrier), "site a has an old disk");
 }
 
 TEST(EarlyShippingMutationTest, DowngradeWaitsUntilShippedFramesAreDurable) {
@@ -288,7 +290,7 @@ TEST(EarlyShippingMutationTest, DowngradeWaitsUntilShippedFramesAreDurable) {
         cluster.restart_city();
         cluster.expect_commit();
       },
-      make_options(Mutation::kChangeTermWithoutDrain), "site a has an old disk");
+      make_early_shipping_options(Mutation::kChangeTermWithoutDrain), "site a has an old disk");
 }
 
 TEST(EarlyShippingTest, ResumesAfterTheCoordinatorDiesDuringADrain) {
@@ -305,7 +307,7 @@ TEST(EarlyShippingTest, ResumesAfterTheCoordinatorDiesDuringADrain) {
         cluster.submit_unflushed_payment();
         scenario.cluster.get_disk("a").set_hanging(false);
       },
-      make_options());
+      make_early_shipping_options());
 }
 
 TEST(EarlyShippingMutationTest, OldPrimaryDiskGetsAcknowledgedCommitsFromTheStandby) {
@@ -319,7 +321,7 @@ TEST(EarlyShippingMutationTest, OldPrimaryDiskGetsAcknowledgedCommitsFromTheStan
         scenario.set_shipping_cut(false, {"c"});
         scenario.run_until_primary("a");
       },
-      make_options(Mutation::kRestartWithoutTailCopy), "acknowledged commit lost");
+      make_early_shipping_options(Mutation::kRestartWithoutTailCopy), "acknowledged commit lost");
 }
 
 // Site b is ahead of the old disk, but lacks the last commit too.
@@ -340,7 +342,7 @@ TEST(EarlyShippingMutationTest, OldPrimaryDiskStaysClosedIfCommitsDidNotWaitForT
         expect_no_service(scenario, {"a", "b"}, 4s);
         cluster.restart_city({{"a", current_image}});
       },
-      make_options(Mutation::kCopyTailsInEveryMode), "a site opened without evidence");
+      make_early_shipping_options(Mutation::kCopyTailsInEveryMode), "a site opened without evidence");
 }
 
 // The old disk of site b has a heartbeat of stream 2 that site a never flushed, and lacks a commit of
@@ -369,7 +371,7 @@ TEST(EarlyShippingMutationTest, RestartedStandbyIsNotEligibleBecauseItIsAhead) {
         scenario.set_shipping_cut(false, {"c"});
         scenario.run_until_primary("a");
       },
-      make_options(Mutation::kStandbyAheadIsEligible), "site a was not promoted");
+      make_early_shipping_options(Mutation::kStandbyAheadIsEligible), "site a was not promoted");
 }
 
 // The copy ends after stream 1, whose commit follows one in stream 2.
@@ -392,7 +394,7 @@ TEST(EarlyShippingMutationTest, ForcedPromotionVoidsAnUnfinishedCopy) {
         if (cut.kept[0] >= scn) throw Violation("the cut keeps a part of the copy");
         scenario.start_site("b");
       },
-      make_options(Mutation::kKeepPartialTailCopy), "a part of the copy");
+      make_early_shipping_options(Mutation::kKeepPartialTailCopy), "a part of the copy");
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "testing/simulation/clock_steps.h"
 #include "testing/simulation/fault_injector.h"
 
 namespace redoguard {
@@ -261,10 +262,8 @@ void FaultInjector::shift_wall_clock() {
   if (process == nullptr) return;
   Duration offset = scheduler_.draw_duration(-1h, 1h);
   offset /= scheduler_.draw_element({1, 1000});
-  spdlog::info("fault wall clock jump: host={} offset_ms={}", host.get_name(), offset / 1ms);
-  history_.wall_clock_start.reset();
-  process->shift_wall_clock(offset);
-  schedule_recovery([process, offset] { process->shift_wall_clock(-offset); });
+  schedule_recovery(step_wall_clocks({process->get_environment(), cluster_, operator_, workload_, history_},
+                                     {host}, offset));
 }
 
 void FaultInjector::lose_primary() {
@@ -337,7 +336,10 @@ void FaultInjector::request_synchronous_standby() {
     workload_.start_burst(20ms);
     scheduler_.run_for(20ms);
   }
-  operator_.start_protection_change(configuration.protection_mode, site);
+  const bool has_list = cluster_.list_sites().size() > 3;
+  operator_.start_protection_change(
+      configuration.protection_mode,
+      has_list ? site + "," + get_third_site(configuration.primary_site, site) : site);
   if (!is_followed_by_failure) return;
   scheduler_.run_for(scheduler_.draw_duration(10ms, 400ms));
   lose_primary();

@@ -44,6 +44,7 @@ void set_second_stream_cut(Scenario& scenario, const std::string& primary_site,
                            const std::string& standby_site, bool is_cut) {
   Network& network = scenario.environment.get_network();
   const Host shipper{primary_site, {2}};
+  network.set_service_cut(shipper, {primary_site, {1}}, Service::kRelay, is_cut);
   for (const Host& host : scenario.cluster.list_processes(standby_site)) {
     network.reset_connections(shipper, host);
     is_cut ? network.cut_link(shipper, host) : network.heal_link(shipper, host);
@@ -68,7 +69,7 @@ void lose_site_b_and_promote_site_a(Scenario& scenario) {
   force_promotion(scenario, "a", {});
 }
 
-SimulationOptions make_options() {
+SimulationOptions make_forced_cut_options() {
   return {.adjust_settings = [](ClusterSettings& settings) {
     settings.sites = {{"a", 2}, {"b", 2}, {"c", 1}};
     settings.instance.log.min_placement_access_count = 1'000'000;
@@ -87,7 +88,7 @@ TEST(ForcedCutTest, PreviousPrimaryKeepsItsAcknowledgedCommits) {
         scenario.start_site("a");
         lose_site_b_and_promote_site_a(scenario);
       },
-      make_options());
+      make_forced_cut_options());
 }
 
 TEST(ForcedCutTest, PreviousPrimaryWithNewerFramesInOneStreamKeepsItsAcknowledgedCommits) {
@@ -101,7 +102,7 @@ TEST(ForcedCutTest, PreviousPrimaryWithNewerFramesInOneStreamKeepsItsAcknowledge
         set_second_stream_cut(scenario, "b", "a", false);
         lose_site_b_and_promote_site_a(scenario);
       },
-      make_options());
+      make_forced_cut_options());
 }
 
 TEST(ForcedCutTest, PrimaryOfAnEarlierEpochKeepsItsAcknowledgedCommits) {
@@ -119,13 +120,13 @@ TEST(ForcedCutTest, PrimaryOfAnEarlierEpochKeepsItsAcknowledgedCommits) {
         scenario.start_site("a");
         lose_site_b_and_promote_site_a(scenario);
       },
-      make_options());
+      make_forced_cut_options());
 }
 
 // The final checks show that the cut keeps no commit without those that it depends on, also if they had long
 // been protected and written to the data files.
 TEST(ForcedCutTest, OldDiskOfThePreviousPrimaryIsConsistentAfterAnUnevenCatchUp) {
-  SimulationOptions options = make_options();
+  SimulationOptions options = make_forced_cut_options();
   options.adjust_settings = [adjust_settings = options.adjust_settings](ClusterSettings& settings) {
     adjust_settings(settings);
     settings.instance.log.heartbeat_delay = settings.instance.log.lazy_heartbeat_delay = 10ms;
@@ -173,11 +174,11 @@ TEST(ForcedCutTest, AsynchronousStandbyExportsTheLastCopyOfACommitThatItsCutVoid
         EXPECT_GE(cut.ends[0].scn, scn);
         set_site_power(scenario, {"a", "b"}, true);
       },
-      make_options());
+      make_forced_cut_options());
 }
 
 TEST(ForcedCutTest, VoidRedoIsRetainedUntilItsExportSucceeds) {
-  SimulationOptions options = make_options();
+  SimulationOptions options = make_forced_cut_options();
   options.adjust_settings = [adjust_settings = options.adjust_settings](ClusterSettings& settings) {
     adjust_settings(settings);
     settings.storage.min_retained_redo_size = 0;

@@ -33,6 +33,30 @@ void check_appended_frames(Network& network) {
   });
 }
 
+void observe_part_markers(Network& network, PartMarkerObserver observer) {
+  network.add_observer(
+      [observer = std::move(observer)](const Host& source, const Host&, const Message& message) {
+        if (message.type != AppendFrames::kType) return;
+        for (ByteSpan frames = message.payload.get_span(); !frames.empty();) {
+          const SharedBytes records = extract_records(take_frame(frames), message.payload).value();
+          for (ByteSpan remaining = records.get_span(); !remaining.empty();) {
+            if (const auto marker = find_part_marker(take_record(remaining))) observer(source, *marker);
+          }
+        }
+      });
+}
+
+void check_rollback_parts(Network& network) {
+  observe_part_markers(network, [is_rollback_by_scn = std::map<Scn, bool>()](
+                                    const Host& source, const PartMarker& marker) mutable {
+    // Only the frames of an ingest are known to be accepted by the primary's storage.
+    if (source.instance != InstanceId{} || (marker.kind == PartMarker::Kind::kPart && !marker.is_rollback))
+      return;
+    if (is_rollback_by_scn.emplace(marker.first_scn, marker.is_rollback).first->second != marker.is_rollback)
+      throw Violation("transaction with a final record and a rollback part: first_scn={}", marker.first_scn);
+  });
+}
+
 void record_frame_times(Network& network, History& history) {
   network.add_observer([&history](const Host& source, const Host&, const Message& message) {
     // Storage may refuse the frames of an instance, but those of an ingest were accepted by the primary.

@@ -7,6 +7,7 @@
 #include "common/protocol/cluster.h"
 #include "common/protocol/engine.h"
 #include "testing/simulated_environment/network.h"
+#include "testing/simulation/clock_history.h"
 #include "testing/simulation/payment_program.h"
 
 namespace redoguard {
@@ -97,8 +98,7 @@ struct History {
   std::vector<RemovedTail> removed_tails;
   std::vector<ObservedSeed> seeds;
   std::map<Scn, RedoRecord> records;
-  // The wall time of all hosts at simulated time 0; empty if a wall clock has jumped.
-  std::optional<WallTime> wall_clock_start;
+  ClockHistory clocks;
 };
 
 // Thrown out of the simulation at the first broken promise.

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "common/base/wall_time.h"
+
 namespace redoguard {
 namespace {
 
@@ -71,7 +73,7 @@ class HistoryChecker {
     check_current_reads();
     check_serial_order();
     check_real_time_order();
-    if (history_.wall_clock_start) check_frame_times();
+    check_frame_times();
   }
 
  private:
@@ -127,8 +129,7 @@ class HistoryChecker {
   void check_dropped_commit(const CommitAttempt& attempt) const {
     const auto is_reported_in_time = [&](const PermittedLoss& loss) {
       return loss.includes_commit(attempt.epoch_index, attempt.scn) &&
-             (!history_.wall_clock_start ||
-              loss.complete_time <= *history_.wall_clock_start + attempt.end_time);
+             history_.clocks.find_earliest_time(loss.complete_time) <= attempt.end_time;
     };
     if (std::ranges::none_of(history_.losses, is_reported_in_time)) {
       throw Violation("lost commit precedes the reported time: {}", describe_attempt(attempt));
@@ -292,13 +293,13 @@ class HistoryChecker {
     }
   }
 
-  // Previews and short reads have no snapshot SCN. What they return must survive, and must include every
-  // payment that a client had seen when they started.
+  // Locking reads and point lookups have no snapshot SCN. What they return must survive, and must include
+  // every payment that a client had seen when they started.
   void check_current_reads() {
     std::vector<std::pair<const CommitAttempt*, const OrderedPayment*>> missed_payments;
     for (const CommitAttempt& attempt : history_.attempts) {
       const Program::Kind kind = attempt.program.kind;
-      if ((kind != Program::Kind::kLookUp && kind != Program::Kind::kReserveAccounts) ||
+      if ((kind != Program::Kind::kLookUp && kind != Program::Kind::kLockAccounts) ||
           is_reported_lost(attempt.epoch_index, kMaxScn)) {
         continue;
       }
@@ -401,8 +402,12 @@ class HistoryChecker {
       throw Violation("{}: seen_scn={} {}", failure, scn, describe_read(read));
     };
     if (read.is_on_primary) check_complete_at(read.start_time, "stale read on a primary");
-    if (history_.wall_clock_start)
-      check_complete_at(read.snapshot.time - *history_.wall_clock_start, "reported lag is too small");
+    // The reported time is the minimum over the streams. The limiting one may have any later date that the
+    // reader's clock accepts.
+    const Duration max_age = std::max<Duration>(read.end_time - read.start_time,
+                                                read.end_time - (read.snapshot.time - kWallClockStart));
+    check_complete_at(history_.clocks.find_earliest_time(read.snapshot.time, max_age + kMaxClockSkew),
+                      "reported lag is too small");
   }
 
   // Any frame can become the tail whose time a forced promotion reports.
@@ -413,17 +418,17 @@ class HistoryChecker {
     }
     auto frame = history_.frame_times.begin();
     Scn previous_scn;
-    WallTime latest_time;  // Of the frames below `scn` in the SCN range of its epoch.
+    Duration latest_time{};  // Of the frames below `scn` in the SCN range of its epoch.
     const auto advance_scn = [&](Scn scn) {
       if (scn.value - std::exchange(previous_scn, scn).value > kEpochScnGap / 2) latest_time = {};
     };
     for (const auto& [scn, attempt] : commits) {
       for (; frame != history_.frame_times.end() && frame->first < scn; ++frame) {
         advance_scn(frame->first);
-        latest_time = std::max(latest_time, frame->second);
+        latest_time = std::max(latest_time, history_.clocks.find_earliest_time(frame->second));
       }
       advance_scn(scn);
-      if (latest_time > *history_.wall_clock_start + attempt->end_time)
+      if (latest_time > attempt->end_time)
         throw Violation("a frame below a commit is dated after its acknowledgement: {}",
                         describe_attempt(*attempt));
     }

@@ -73,10 +73,10 @@ TEST_F(HistoryCheckerTest, AcceptsExactlyTheReportedLoss) {
 
 TEST_F(HistoryCheckerTest, DetectsALossThatIsNotExportedOrPrecedesTheReportedTime) {
   final_state_ = make_state(2);
-  history_.losses.push_back({.end_epoch_index = 1, .last_kept_scn = {25}, .complete_time = WallTime(4s)});
+  history_.losses.push_back({.end_epoch_index = 1, .last_kept_scn = {25}});
   history_.removed_tails.push_back({.time = 9s, .kept = make_vector(30)});
   expect_violation("dropped commit was not exported");
-  history_.wall_clock_start = WallTime{};
+  history_.losses.back().complete_time = kWallClockStart + 4s;
   expect_violation("lost commit precedes the reported time");
 }
 
@@ -142,10 +142,9 @@ TEST_F(HistoryCheckerTest, DetectsASnapshotThatGoesBackwardsOnOneInstance) {
 }
 
 TEST_F(HistoryCheckerTest, DetectsAnUnderstatedLagBehindADeposedPrimary) {
-  history_.wall_clock_start = WallTime{};
   history_.attempts[2].epoch_index = 1;
   history_.losses.push_back({.end_epoch_index = 1, .last_kept_scn = {22}});
-  history_.reported_lags.push_back({.snapshot = {{25}, WallTime(4s)}});
+  history_.reported_lags.push_back({.snapshot = {{25}, kWallClockStart + 4s}});
   expect_violation("reported lag is too small");
 }
 
@@ -210,12 +209,33 @@ TEST_F(HistoryCheckerTest, DetectsAStaleReadOnAPrimary) {
 }
 
 TEST_F(HistoryCheckerTest, DetectsAnUnderstatedLag) {
-  history_.wall_clock_start = WallTime{};
-  add_read(25, 2).snapshot.time = WallTime(4s);
+  add_read(25, 2).snapshot.time = kWallClockStart + 4s;
   expect_violation("reported lag is too small");
 }
 
-TEST_F(HistoryCheckerTest, DetectsAShortReadThatIsStaleOrShowsLostData) {
+TEST_F(HistoryCheckerTest, ClockStepExcusesOnlyTheTimesThatTheClockShowed) {
+  add_read(25, 2).snapshot.time = kWallClockStart + 4s;
+  history_.clocks.add_step(0s, 1h).end_time = 1s;
+  expect_violation("reported lag is too small");
+  history_.clocks = {};
+  history_.clocks.add_step(0s, 4s).end_time = 1s;
+  EXPECT_NO_THROW(check_history(history_, final_state_));
+}
+
+TEST_F(HistoryCheckerTest, ClockStepExcusesALaterDateOnlyIfTheReaderAcceptsIt) {
+  add_read(25, 2).snapshot.time = kWallClockStart + 4s;
+  history_.clocks.add_step(0s, 9400ms).end_time = 1s;
+  EXPECT_NO_THROW(check_history(history_, final_state_));
+  history_.clocks = {};
+  history_.clocks.add_step(0s, 9600ms).end_time = 1s;
+  expect_violation("reported lag is too small");
+  // The missing commit precedes this step.
+  history_.clocks = {};
+  history_.clocks.add_step(3500ms, 2s).end_time = 4s;
+  expect_violation("reported lag is too small");
+}
+
+TEST_F(HistoryCheckerTest, DetectsAPointLookupThatIsStaleOrShowsLostData) {
   CommitAttempt& lookup = history_.attempts.emplace_back(CommitAttempt{.program = {Program::Kind::kLookUp},
                                                                        .start_time = 3s,
                                                                        .end_time = 5s,

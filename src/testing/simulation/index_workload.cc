@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "query/sql/index_comparison.h"
+#include "query/sql/table/index_comparison.h"
 #include "testing/simulation/history.h"
 
 namespace redoguard {
@@ -159,8 +159,9 @@ SimulatedCluster::Node* IndexWorkload::draw_writable_node() {
 
 void check_indexes(const std::string& site, const RunContext& run) {
   TreeStore store(run);
-  sql::visit_tables(store, [&](const sql::Table& table) {
-    const std::vector<std::string> names = sql::list_mismatched_indexes(run, table);
+  sql::visit_tables(store, [&](const sql::TableRecord& record) {
+    const std::vector<std::string> names =
+        sql::list_mismatched_indexes(run, sql::build_table(record.definition, record.tree));
     if (!names.empty()) throw Violation("an index differs from its table: site={} index={}", site, names[0]);
   });
 }

@@ -1,20 +1,24 @@
 // Maximum availability while the synchronous standby needs several seconds to receive one frame.
 
-#include "testing/simulation/expected_failure.h"
 #include "testing/simulation/test_scenario.h"
 
 namespace redoguard {
 namespace {
 
-constexpr Duration kFaultDuration = 2s;
+constexpr Duration kLargeFrameFaultDuration = 2s;
 const Host kPrimary{"a", {1}};
+const Host kLargeFrameInstance{"a", {2}};
 const Host kStandbyStorage{"b"};
 const Host kReceiver{"b", {1}};
 
-SimulationOptions make_options() {
-  return {.adjust_settings = [](ClusterSettings& settings) {
-    settings.sites = {{"a", 1}, {"b", 1}, {"c", 1}};
+SimulationOptions make_large_frame_options(uint32_t instance_count) {
+  return {.adjust_settings = [=](ClusterSettings& settings) {
+    settings.sites = {{"a", instance_count}, {"b", 1}, {"c", 1}};
     settings.instance.agent = {};
+    if (instance_count == 1) return;
+    // Each instance executes and ships its own commit.
+    settings.instance.log.min_placement_access_count = 1'000'000;
+    settings.instance.shipping.is_assistance_enabled = false;
   }};
 }
 
@@ -56,11 +60,37 @@ void check_degradation(bool is_expected,
         end_fault();
         remove_bottleneck(scenario);
       },
-      make_options());
+      make_large_frame_options(1));
 }
 
 TEST(LargeFrameTest, CommitWaitsForAStandbyThatKeepsReceiving) {
   check_degradation(false, [](Scenario&) { return [] {}; });
+}
+
+// Also cuts the route through the peer, unless `delay` is 0.
+void delay_second_stream(Scenario& scenario, Duration delay) {
+  Network& network = scenario.environment.get_network();
+  for (const Host& host : {kStandbyStorage, kReceiver})
+    network.get_link(kLargeFrameInstance, host).extra_delay = delay;
+  network.set_service_cut(kLargeFrameInstance, kPrimary, Service::kRelay, delay != 0s);
+}
+
+TEST(LargeFrameTest, OnlyALateSecondStreamCausesADegradation) {
+  for (const Duration delay : {Duration::zero(), kLargeFrameFaultDuration}) {
+    check_scenario(
+        [=](Scenario& scenario) {
+          start_large_commit(scenario);
+          delay_second_stream(scenario, delay);
+          scenario.workload.submit_program(kLargeFrameInstance, scenario.workload.draw_payment(1),
+                                           [](const CommitAttempt&) {});
+          scenario.run_for(failure_timing::kMaxRecoveryTime);
+          scenario.cluster_operator.read_stored_record();
+          EXPECT_EQ(scenario.cluster_operator.get_configuration().is_degraded, delay != 0s);
+          delay_second_stream(scenario, 0s);
+          remove_bottleneck(scenario);
+        },
+        make_large_frame_options(2));
+  }
 }
 
 TEST(LargeFrameTest, DeadStandbyCausesADegradation) {
@@ -90,26 +120,23 @@ TEST(LargeFrameTest, OneWayCutCausesADegradation) {
 
 TEST(LargeFrameTest, StalledApplyCausesADegradation) {
   check_degradation(true, [](Scenario& scenario) {
-    stall_loop(scenario, kReceiver, "apply-1", kFaultDuration);
+    stall_loop(scenario, kReceiver, "apply-1", kLargeFrameFaultDuration);
     return [] {};
   });
 }
 
 TEST(LargeFrameTest, HangingStandbyDiskCausesADegradationInTime) {
-  check_scenario_with_expected_failure(
-      [](Scenario& scenario) {
-        Scheduler& scheduler = scenario.environment.get_scheduler();
-        const CommitAttempt& attempt = start_large_commit(scenario);
-        const Duration start_time = scheduler.get_time();
-        scenario.cluster.get_disk("b").set_hanging(true);
-        EXPECT_TRUE(scheduler.run_until([&] { return attempt.end_time != 0s; }, 5s));
-        EXPECT_EQ(attempt.outcome, CommitOutcome::kCommitted);
-        if (attempt.outcome == CommitOutcome::kCommitted)
-          check_known_commit_gap(attempt.end_time - start_time, failure_timing::kMaxRecoveryTime);
-        scenario.cluster.get_disk("b").set_hanging(false);
-        remove_bottleneck(scenario);
-      },
-      make_options());
+  check_degradation(true, [](Scenario& scenario) {
+    scenario.cluster.get_disk("b").set_hanging(true);
+    return [&] { scenario.cluster.get_disk("b").set_hanging(false); };
+  });
+}
+
+TEST(LargeFrameTest, StalledPageLoopOfTheStandbyCausesADegradation) {
+  check_degradation(true, [](Scenario& scenario) {
+    stall_loop(scenario, kStandbyStorage, "storage-pages", kLargeFrameFaultDuration);
+    return [] {};
+  });
 }
 
 }  // namespace

@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kLateRoundTrip = 300ms;
 
-SimulationOptions make_options(bool is_assistance_enabled) {
+SimulationOptions make_late_link_options(bool is_assistance_enabled) {
   return {.adjust_settings = [is_assistance_enabled](ClusterSettings& settings) {
     settings.sites = {{"a", 3}, {"b", 1}, {"c", 1}};
     settings.instance.shipping.is_assistance_enabled = is_assistance_enabled;
@@ -54,35 +54,35 @@ TEST(LateLinkTest, InstanceWithALateLinkRunsNoProgramsOfOtherInstances) {
           ASSERT_NE(commit_payment(scenario, origins[index % origins.size()]), late_host.instance);
         set_standby_round_trip(scenario, late_host, 0s);
       },
-      make_options(false));
+      make_late_link_options(false));
 }
 
-TEST(LateLinkTest, AssistantKeepsItsRoleWhileTheLinkIsLate) {
+TEST(LateLinkTest, RelayInstanceKeepsItsRoleWhileTheLinkIsLate) {
   check_scenario(
       [](Scenario& scenario) {
         const Host late_host{"a", {3}};
         scenario.cluster.get_store().disable_anomalies();
         scenario.run_for(1s);
-        const auto assistants = std::make_shared<std::set<InstanceId>>();
+        const auto relay_instances = std::make_shared<std::set<InstanceId>>();
         scenario.environment.get_network().add_observer(
             [=](const Host& source, const Host& destination, const Message& message) {
               if (source == late_host && destination.site != "c" && message.type == RedoChunk::kType &&
                   !message.payload.empty())
-                assistants->insert(decode_value<RedoChunk>(message.header).value().shipper);
+                relay_instances->insert(decode_value<RedoChunk>(message.header).value().shipper);
             });
         set_standby_round_trip(scenario, late_host, kLateRoundTrip);
         scenario.run_for(1s);
-        assistants->clear();
+        relay_instances->clear();
         for (const Duration round_trip : {kLateRoundTrip, 2 * failure_timing::kStandbyReconnectTimeout}) {
           set_standby_round_trip(scenario, late_host, round_trip);
           scenario.run_load(100ms);
           scenario.run_for(round_trip + 1s);
-          ASSERT_EQ(assistants->size(), 1);
-          ASSERT_NE(*assistants->begin(), late_host.instance);
+          ASSERT_EQ(relay_instances->size(), 1);
+          ASSERT_NE(*relay_instances->begin(), late_host.instance);
         }
         set_standby_round_trip(scenario, late_host, 0s);
       },
-      make_options(true));
+      make_late_link_options(true));
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ struct Totals {
 };
 
 int run_simulator(int argument_count, char** arguments) {
-  CLI::App app("Runs three RedoGuard sites under simulated faults and checks what their clients saw.");
+  CLI::App app("Runs a RedoGuard cluster under simulated faults and checks what their clients saw.");
   SimulationOptions options;
   uint64_t seed_count = 1;
   uint64_t max_failure_count = UINT64_MAX;
@@ -55,7 +55,9 @@ int run_simulator(int argument_count, char** arguments) {
       "--trace",
       [&](int64_t count) { options.trace_level = static_cast<TraceLevel>(std::clamp<int64_t>(count, 0, 3)); },
       "Print faults and logs; twice, also client operations; three times, also messages");
+  app.add_flag("--clock-steps", options.has_clock_steps, "Also step wall clocks throughout the run");
   app.add_flag("--indexes", options.has_index_workload, "Also write an indexed table and rebuild its index");
+  app.add_flag("--site-d", options.has_site_d, "Add a fourth site, which is the second listed standby");
   app.add_flag("--branches", prints_branches, "Print how often each fault and logged branch occurred");
   app.add_flag("--no-fork", is_forkless, "Run one seed in this process, for a debugger or profiler");
   CLI11_PARSE(app, argument_count, arguments);

@@ -139,13 +139,18 @@ TEST(PartialFailureTest, LaggingAsynchronousStandbyDelaysNoRecovery) {
   const auto script = [](Scenario& scenario) {
     Scheduler& scheduler = scenario.environment.get_scheduler();
     scenario.cluster.get_store().disable_anomalies();
+    // A cascade sends the redo from the storage of site b.
+    std::vector<Host> sources = scenario.cluster.list_instances("a");
+    sources.push_back({"b"});
     const auto set_delay = [&](Duration delay) {
-      for (const Host& source : scenario.cluster.list_instances("a")) {
+      for (const Host& source : sources) {
         for (const Host& destination : scenario.cluster.list_processes("c"))
           scenario.environment.get_network().get_link(source, destination).extra_delay = delay;
       }
     };
     set_delay(2s);
+    // The redo of that delay can exceed max_retained_redo_size, and a seed would end the lag of site c.
+    scenario.cluster_operator.set_repair_percent(0);
     for (const char* site : {"a", "b"}) {
       scenario.run_load(50ms);
       scenario.run_for(3s);
@@ -166,8 +171,17 @@ TEST(PartialFailureTest, LaggingAsynchronousStandbyDelaysNoRecovery) {
       scenario.cluster.start_host(host);
     }
     set_delay({});
+    scenario.cluster_operator.set_repair_percent(100);
   };
-  check_scenario(script, {.adjust_settings = use_three_instances});
+  const auto adjust_settings = [](ClusterSettings& settings) {
+    use_three_instances(settings);
+    // A site whose redo is recycled is seeded instead of lagging.
+    settings.storage.max_retained_redo_size = 256 * kMebibyte;
+    // The seeds that have a cascade under random faults.
+    ShippingSettings& shipping = settings.instance.shipping;
+    if (shipping.read_size == 64 * kKibibyte) shipping.min_cascade_rate = 0;
+  };
+  check_scenario(script, {.adjust_settings = adjust_settings});
 }
 
 TEST(PartialFailureTest, ShortStallsAndACutBetweenSitesChangeNoMembership) {
@@ -578,13 +592,16 @@ TEST(PartialFailureTest, LagGrowsBehindAPrimaryWithoutTheWriteLease) {
       }
     };
     change_store_links(&Network::cut_link);
+    set_grant_cut(scenario, "a", "b", true);
     scenario.run_for(kFaultDuration);
+    scenario.expect_no_writable_instance("a");
     const SimulatedCluster::Node& standby = scenario.cluster.get_node({"b", {1}});
     const Duration lag = standby.process->get_wall_time() -
                          standby.instance->get_snapshot_source().get_commit_point().value().time;
     if (lag < kFaultDuration - failure_timing::add_clock_margin(failure_timing::kWriteLeaseDuration))
       throw Violation("site b understates its lag: lag_ms={}", lag / 1ms);
     change_store_links(&Network::heal_link);
+    set_grant_cut(scenario, "a", "b", false);
   });
 }
 

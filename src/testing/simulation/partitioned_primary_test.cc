@@ -40,7 +40,8 @@ class Partition {
   std::vector<std::pair<Host, Host>> cut_links_;
 };
 
-SimulationOptions make_options(uint32_t instance_count, bool is_assistance_enabled = true) {
+SimulationOptions make_partitioned_primary_options(uint32_t instance_count,
+                                                   bool is_assistance_enabled = true) {
   return {.adjust_settings = [=](ClusterSettings& settings) {
     settings.sites = {{"a", instance_count}, {"b", 2}, {"c", 1}};
     settings.instance.shipping.is_assistance_enabled = is_assistance_enabled;
@@ -49,6 +50,16 @@ SimulationOptions make_options(uint32_t instance_count, bool is_assistance_enabl
 
 Host draw_instance(Scenario& scenario) {
   return scenario.environment.get_scheduler().draw_element(scenario.cluster.list_instances("a"));
+}
+
+// Checks every commit gap that begins within `duration`.
+void expect_short_commit_gaps(Scenario& scenario, Duration duration) {
+  const Scheduler& scheduler = scenario.environment.get_scheduler();
+  const Duration end_time = scheduler.get_time() + duration;
+  while (scheduler.get_time() < end_time) {
+    const Duration commit_gap = measure_commit_gap(scenario, 5s);
+    EXPECT_LE(commit_gap, failure_timing::kMaxRecoveryTime) << "commit_gap_ms=" << commit_gap / 1ms;
+  }
 }
 
 TEST(PartitionedPrimaryTest, OnlyInstanceWithAStandbyLinkStaysAMember) {
@@ -64,7 +75,7 @@ TEST(PartitionedPrimaryTest, OnlyInstanceWithAStandbyLinkStaysAMember) {
           }
           EXPECT_TRUE(scenario.workload.wait_for_commit(failure_timing::kMaxRecoveryTime));
         },
-        make_options(instance_count));
+        make_partitioned_primary_options(instance_count));
   }
 }
 
@@ -80,7 +91,31 @@ TEST(PartitionedPrimaryTest, OnlyInstanceWithARouteThroughTheReceiverStaysAMembe
         }
         EXPECT_TRUE(scenario.workload.wait_for_commit(failure_timing::kMaxRecoveryTime));
       },
-      make_options(3));
+      make_partitioned_primary_options(3));
+}
+
+TEST(PartitionedPrimaryTest, LossOfTheDirectRouteNeverMakesTheStandbyUnreachable) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.workload.stop_clients();
+        Partition partition(scenario);
+        const Host host = draw_instance(scenario);
+        Network& network = scenario.environment.get_network();
+        for (const Host& relay : scenario.cluster.list_instances("b"))
+          network.get_link(host, relay).extra_delay = 60ms;
+        const auto unreachable_count = std::make_shared<int>();
+        network.add_exchange_observer(RenewMembership::kType, [=](const Network::Exchange& exchange) {
+          if (exchange.client != host) return;
+          const MemberHealth health = decode_value<RenewMembership>(exchange.request.header)->health;
+          *unreachable_count += std::ranges::count(health.reachable_sites, "b") == 0 ? 1 : 0;
+        });
+        partition.cut_link(host, {"b"});
+        scenario.run_for(1s);
+        EXPECT_EQ(*unreachable_count, 0);
+        for (const Host& relay : scenario.cluster.list_instances("b"))
+          network.get_link(host, relay).extra_delay = {};
+      },
+      make_partitioned_primary_options(2));
 }
 
 TEST(PartitionedPrimaryTest, OnlyInstanceWithTheStoreStaysAMember) {
@@ -96,11 +131,11 @@ TEST(PartitionedPrimaryTest, OnlyInstanceWithTheStoreStaysAMember) {
         EXPECT_TRUE(scenario.workload.wait_for_commit(failure_timing::kMaxRecoveryTime));
         EXPECT_TRUE(is_writable(scenario, "a"));
       },
-      make_options(3));
+      make_partitioned_primary_options(3));
 }
 
 TEST(PartitionedPrimaryTest, CommitsResumeInTimeAfterTheLargerPartLosesTheStore) {
-  check_scenario_with_expected_failure(
+  check_scenario(
       [](Scenario& scenario) {
         scenario.workload.stop_clients();
         Partition partition(scenario);
@@ -109,16 +144,95 @@ TEST(PartitionedPrimaryTest, CommitsResumeInTimeAfterTheLargerPartLosesTheStore)
           partition.cut_store_links(host);
         }
         // The gap may begin only when the write leases of the larger part expire.
-        const Scheduler& scheduler = scenario.environment.get_scheduler();
-        const Duration end_time = scheduler.get_time() + 2 * failure_timing::kWriteLeaseDuration;
-        while (scheduler.get_time() < end_time)
-          check_known_commit_gap(measure_commit_gap(scenario, 5s), failure_timing::kMaxRecoveryTime);
+        expect_short_commit_gaps(scenario, 2 * failure_timing::kWriteLeaseDuration);
       },
-      make_options(3));
+      make_partitioned_primary_options(3));
+}
+
+// The members at both ends of a closed connection leave the site after kBrokenConnectionTimeout.
+TEST(PartitionedPrimaryTest, CommitsResumeInTimeAfterTheLargerPartLosesTheStoreAndItsConnections) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.workload.stop_clients();
+        Partition partition(scenario);
+        const std::array hosts = {Host{"a", {2}}, Host{"a", {3}}};
+        for (const Host& host : hosts) scenario.environment.get_network().reset_connections(host, {"a", {1}});
+        scenario.run_for(1ms);
+        for (const Host& host : hosts) {
+          partition.cut_link(host, {"a", {1}});
+          partition.cut_store_links(host);
+        }
+        expect_short_commit_gaps(scenario, 2 * failure_timing::kWriteLeaseDuration);
+      },
+      make_partitioned_primary_options(3));
+}
+
+TEST(PartitionedPrimaryTest, LargerPartStaysAfterOneLostRequestToTheStore) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.workload.stop_clients();
+        Partition partition(scenario);
+        {
+          Partition store_partition(scenario);
+          for (const Host& host : {Host{"a", {2}}, Host{"a", {3}}}) {
+            partition.cut_link(host, {"a", {1}});
+            store_partition.cut_store_links(host);
+          }
+          scenario.run_for(failure_timing::kStoreRequestTimeout);
+        }
+        EXPECT_TRUE(scenario.workload.wait_for_commit(failure_timing::kMaxRecoveryTime -
+                                                      failure_timing::kStoreRequestTimeout));
+        scenario.run_for(1s);
+        EXPECT_FALSE(is_writable(scenario, "a"));
+      },
+      make_partitioned_primary_options(3));
+}
+
+TEST(PartitionedPrimaryTest, StarvedAgentsReportNoFailedLink) {
+  check_scenario(
+      [](Scenario& scenario) {
+        Scheduler& scheduler = scenario.environment.get_scheduler();
+        scenario.workload.stop_clients();
+        scenario.run_for(1s);
+        const std::shared_ptr<bool> has_join_request = scenario.observe_message(JoinSite::kType);
+        // Each agent runs for a few milliseconds between stalls that exceed the limit of a probe's round
+        // trip.
+        std::map<Host, Duration> next_stall_times;
+        for (int index = 0; index < 2000; ++index) {
+          for (const Host& host : scenario.cluster.list_instances("a")) {
+            if (scheduler.get_time() < next_stall_times[host]) continue;
+            const Duration duration = scheduler.draw_duration(50ms, 500ms);
+            stall_loop(scenario, host, "agent", duration);
+            next_stall_times[host] = scheduler.get_time() + duration + 1ms;
+          }
+          scenario.run_for(5ms);
+        }
+        EXPECT_FALSE(*has_join_request);
+      },
+      make_partitioned_primary_options(4));
+}
+
+TEST(PartitionedPrimaryTest, LinkToAStandbyWithoutStorageReplacesNoMember) {
+  check_scenario(
+      [](Scenario& scenario) {
+        Partition partition(scenario);
+        scenario.workload.stop_clients();
+        scenario.cluster_operator.start_protection_change(ProtectionMode::kMaximumAvailability, "b");
+        scenario.run_for(2s);
+        partition.cut_link({"a", {1}}, {"a", {2}});
+        scenario.run_for(2s);
+        const Host member{"a", {is_writable(scenario, "a") ? 1U : 2U}};
+        scenario.cluster.stop_host({"b"});
+        partition.cut_standby_links(member);
+        scenario.run_for(5s);
+        EXPECT_EQ(scenario.workload.get_access_mode(member), AccessMode::kReadWrite);
+        scenario.cluster.start_host({"b"});
+      },
+      make_partitioned_primary_options(2));
 }
 
 TEST(PartitionedPrimaryTest, MemberWithoutAStandbyLinkCommitsOrLeavesWithoutAssistedShipping) {
-  check_scenario_with_expected_failure(
+  check_scenario(
       [](Scenario& scenario) {
         scenario.workload.stop_clients();
         Partition partition(scenario);
@@ -135,9 +249,47 @@ TEST(PartitionedPrimaryTest, MemberWithoutAStandbyLinkCommitsOrLeavesWithoutAssi
                                            });
           scenario.run_for(250ms);
         }
-        check_known_commit_gap(scheduler.get_time() - start_time, failure_timing::kMaxRecoveryTime);
+        EXPECT_LE(scheduler.get_time() - start_time, failure_timing::kMaxRecoveryTime);
       },
-      make_options(2, false));
+      make_partitioned_primary_options(2, false));
+}
+
+TEST(PartitionedPrimaryTest, FailedLinkOfOneMemberCausesNoDegradationWithoutAssistedShipping) {
+  check_scenario(
+      [](Scenario& scenario) {
+        Partition partition(scenario);
+        scenario.workload.stop_clients();
+        scenario.cluster_operator.start_protection_change(ProtectionMode::kMaximumAvailability, "b");
+        scenario.run_for(3s);
+        partition.cut_standby_links(draw_instance(scenario));
+        for (int index = 0; index < 4; ++index) {
+          scenario.run_load(50ms);
+          scenario.run_for(700ms);
+          scenario.cluster_operator.read_stored_record();
+          EXPECT_FALSE(scenario.cluster_operator.get_configuration().is_degraded) << "index=" << index;
+        }
+      },
+      make_partitioned_primary_options(2, false));
+}
+
+TEST(PartitionedPrimaryTest, PeerWithARouteThroughTheReceiverShipsForAMemberWithoutAStandbyLink) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.workload.stop_clients();
+        Partition partition(scenario);
+        for (const Host& host : scenario.cluster.list_instances("a")) partition.cut_link(host, {"b"});
+        scenario.run_for(2s);
+        const Host host = draw_instance(scenario);
+        for (const Host& other : scenario.cluster.list_instances("b")) partition.cut_link(host, other);
+        const auto is_committed = std::make_shared<bool>();
+        scenario.workload.submit_program(host, scenario.workload.draw_payment(0),
+                                         [is_committed](const CommitAttempt& attempt) {
+                                           *is_committed = attempt.outcome == CommitOutcome::kCommitted;
+                                         });
+        scenario.run_for(failure_timing::kMaxRecoveryTime);
+        EXPECT_TRUE(*is_committed);
+      },
+      make_partitioned_primary_options(3));
 }
 
 TEST(PartitionedPrimaryTest, OneEndOfASlowLinkStaysEvicted) {
@@ -154,7 +306,7 @@ TEST(PartitionedPrimaryTest, OneEndOfASlowLinkStaysEvicted) {
         EXPECT_TRUE(scenario.workload.wait_for_commit(250ms));
         link.extra_delay = {};
       },
-      make_options(3));
+      make_partitioned_primary_options(3));
 }
 
 TEST(PartitionedPrimaryTest, RestartsWithoutTheStoreEvictNoOtherInstance) {
@@ -173,7 +325,7 @@ TEST(PartitionedPrimaryTest, RestartsWithoutTheStoreEvictNoOtherInstance) {
         }
         set_site_power(scenario, {"a", "c"}, true);
       },
-      make_options(2));
+      make_partitioned_primary_options(2));
 }
 
 TEST(PartitionedPrimaryTest, EvictedInstanceReplacesAMemberThatLosesItsStandbyLink) {
@@ -185,7 +337,7 @@ TEST(PartitionedPrimaryTest, EvictedInstanceReplacesAMemberThatLosesItsStandbyLi
         partition.cut_standby_links({"a", {is_writable(scenario, "a") ? 1U : 2U}});
         EXPECT_TRUE(scenario.workload.wait_for_commit(4s));
       },
-      make_options(2));
+      make_partitioned_primary_options(2));
 }
 
 TEST(PartitionedPrimaryTest, EvictedInstanceWithAStandbyLinkEndsADegradation) {
@@ -204,7 +356,7 @@ TEST(PartitionedPrimaryTest, EvictedInstanceWithAStandbyLinkEndsADegradation) {
           EXPECT_EQ(scenario.cluster_operator.get_configuration().is_degraded, is_degraded);
         }
       },
-      make_options(2));
+      make_partitioned_primary_options(2));
 }
 
 TEST(PartitionedPrimaryTest, EndOfAStandbyOutageReplacesNoMember) {
@@ -221,7 +373,7 @@ TEST(PartitionedPrimaryTest, EndOfAStandbyOutageReplacesNoMember) {
         EXPECT_FALSE(scenario.environment.get_scheduler().run_until(
             [&] { return scenario.workload.get_access_mode(evicted_host) == AccessMode::kReadWrite; }, 4s));
       },
-      make_options(2));
+      make_partitioned_primary_options(2));
 }
 
 TEST(PartitionedPrimaryTest, CommitsResumeAfterRandomLinksFailInSequence) {
@@ -249,7 +401,31 @@ TEST(PartitionedPrimaryTest, CommitsResumeAfterRandomLinksFailInSequence) {
           scenario.run_for(400ms);
         }
       },
-      make_options(4));
+      make_partitioned_primary_options(4));
+}
+
+// A login that waited for the lease would delay the client's attempt at the promoted site.
+void check_isolated_primary_refuses_logins(Duration pause_duration) {
+  check_scenario([=](Scenario& scenario) {
+    Partition partition(scenario);
+    for (const Host& host : scenario.cluster.list_processes("a")) {
+      partition.cut_standby_links(host);
+      partition.cut_store_links(host);
+      scenario.cluster.pause_host(host);
+    }
+    scenario.run_for(pause_duration);
+    for (const Host& host : scenario.cluster.list_processes("a")) scenario.cluster.resume_host(host);
+    scenario.run_for(failure_timing::kOutageTimeout + 200ms - pause_duration);
+    for (const Host& host : scenario.cluster.list_instances("a")) {
+      const Engine::Access access = scenario.cluster.get_node(host).instance->get_access();
+      EXPECT_EQ(access.mode, AccessMode::kUnavailable);
+      EXPECT_FALSE(access.expects_lease_renewal);
+    }
+  });
+}
+
+TEST(PartitionedPrimaryTest, IsolatedPrimaryRefusesLoginsWithoutWaiting) {
+  for (const Duration pause_duration : {0ms, 1300ms}) check_isolated_primary_refuses_logins(pause_duration);
 }
 
 }  // namespace

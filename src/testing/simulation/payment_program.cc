@@ -111,7 +111,7 @@ std::vector<SqlStatement> make_program_statements(const Program& program) {
   switch (program.kind) {
     case Kind::kCreateSchema:
       return make_schema_statements(program.argument);
-    case Kind::kReserveAccounts:
+    case Kind::kLockAccounts:
       for (const uint32_t account : {payment.source, payment.destination})
         statements.push_back(
             {"SELECT " + kAccountColumns + " FROM accounts WHERE id = $1 FOR UPDATE", {account}});
@@ -203,10 +203,11 @@ std::string check_audit(const std::vector<std::vector<SqlRow>>& rows) {
 }  // namespace
 
 SqlTransaction make_transaction(const Program& program) {
-  const bool is_preview = program.kind == Kind::kReserveAccounts;
-  const bool follows_preview = program.kind == Kind::kPay && program.argument != 0;
-  return {make_program_statements(program), 1 + (follows_preview ? program.argument : program.attempt_index),
-          is_preview, is_preview || follows_preview, program.kind == Kind::kLookUp};
+  const bool is_locking_read = program.kind == Kind::kLockAccounts;
+  const bool follows_locking_read = program.kind == Kind::kPay && program.argument != 0;
+  return {make_program_statements(program),
+          1 + (follows_locking_read ? program.argument : program.attempt_index), is_locking_read,
+          is_locking_read || follows_locking_read, program.kind == Kind::kLookUp};
 }
 
 QueryResult parse_program_result(const Program& program, const SqlResult& sql_result) {

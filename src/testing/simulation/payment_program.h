@@ -44,10 +44,10 @@ using AccountLog = std::vector<uint32_t>;
 
 struct Program {
   enum class Kind : uint8_t {
-    kCreateSchema,     // `argument` is the number of accounts.
-    kReserveAccounts,  // The preview of `payment`.
-    kPay,              // `argument` is the attempt of its preview, or 0.
-    kLookUp,           // A short read of `payment` and its source account.
+    kCreateSchema,  // `argument` is the number of accounts.
+    kLockAccounts,  // The locking read of `payment`.
+    kPay,           // `argument` is the attempt of its locking read, or 0.
+    kLookUp,        // A point lookup of `payment` and its source account.
     kReplaceMessage,
     kDeletePayment,  // `argument` is the attempt that inserted it.
     kWriteScratch,   // `argument` is the row, or kScratchBatch.

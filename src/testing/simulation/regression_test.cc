@@ -1,6 +1,7 @@
 // Scripted scenarios: failures that random seeds found, and expectations about roles that hold only for one
 // fault at a time.
 
+#include "testing/simulation/clock_steps.h"
 #include "testing/simulation/test_scenario.h"
 
 namespace redoguard {
@@ -201,12 +202,14 @@ TEST(ScenarioTest, LeasesOutlastACoordinatorThatCannotReachTheStore) {
     Network& network = scenario.environment.get_network();
     const std::vector<std::string> sites = scenario.cluster.list_sites();
     scenario.run_until_all_writable("a");
+    set_grant_cut(scenario, "a", "b", true);
     for (const std::string& site : sites) network.cut_link(instances[0], MemoryStore::get_member_host(site));
     const auto has_lapsed = [&] {
       return scenario.workload.get_access_mode(instances[1]) != AccessMode::kReadWrite;
     };
     EXPECT_FALSE(scenario.environment.get_scheduler().run_until(has_lapsed, 3s));
     EXPECT_EQ(scenario.workload.get_access_mode(instances[0]), AccessMode::kUnavailable);
+    set_grant_cut(scenario, "a", "b", false);
     for (const std::string& site : sites) network.heal_link(instances[0], MemoryStore::get_member_host(site));
   });
 }
@@ -226,6 +229,7 @@ void check_combined_renewal(bool has_store_anomalies) {
         const std::vector<std::string> sites = scenario.cluster.list_sites();
         for (const std::string& site : sites) network.cut_link(holder, MemoryStore::get_member_host(site));
         network.get_link(coordinator, holder).extra_delay = 300ms;
+        set_grant_cut(scenario, "a", "b", true);
         scenario.run_for(1s);
         if (has_store_anomalies) {
           scenario.cluster.get_store().enable_anomalies();
@@ -248,6 +252,7 @@ void check_combined_renewal(bool has_store_anomalies) {
           throw Violation("the write lease ended too late");
         network.heal_link(holder, coordinator);
         network.get_link(coordinator, holder).extra_delay = {};
+        set_grant_cut(scenario, "a", "b", false);
         for (const std::string& site : sites) network.heal_link(holder, MemoryStore::get_member_host(site));
       },
       {.adjust_settings = disable_link_evictions});
@@ -553,15 +558,14 @@ TEST(RegressionTest, SeedEndsWhenItsSourceIsDeposed) {
     scenario.cluster.get_disk("c").restore_image({});
     scenario.cluster.start_host({"c"});
     scenario.run_for(1500ms);
-    scenario.history.wall_clock_start.reset();  // The lag check needs equal wall clocks.
     // Only site a gets those frames.
     scenario.set_shipping_cut(true);
-    for (const Host& host : scenario.cluster.list_instances("a"))
-      scenario.cluster.get_node(host).process->shift_wall_clock(1h);
+    const auto correct_clocks = step_wall_clocks(scenario, scenario.cluster.list_instances("a"), 1h);
     scenario.run_for(100ms);
     scenario.cluster.stop_host({"a"});
     scenario.run_for(300ms);
     for (const Host& host : scenario.cluster.list_instances("a")) scenario.cluster.stop_host(host);
+    correct_clocks();
     scenario.start_site("a");
     scenario.set_shipping_cut(false);
     for (const Host& host : scenario.cluster.list_instances("c")) scenario.cluster.start_host(host);

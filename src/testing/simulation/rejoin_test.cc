@@ -1,7 +1,6 @@
 // Scripted scenarios for the automatic rejoin and the return of the synchronous standby.
 
 #include "common/protocol/early_shipping_messages.h"
-#include "testing/simulation/expected_failure.h"
 #include "testing/simulation/test_commands.h"
 
 namespace redoguard {
@@ -258,7 +257,7 @@ std::unique_ptr<ConfigurationStore> stop_primary_during_return(Scenario& scenari
   EXPECT_TRUE(scenario.environment.get_scheduler().run_until([&] { return is_drained; }, 1s));
   scenario.stop_site("b");
   const ClusterState state = scenario.cluster_operator.get_status().state;
-  ClusterRecord next = plan_standby_return(*state.record, state.statuses).value();
+  ClusterRecord next = plan_standby_return(*state.record, "a");
   advance_version(*state.record, next);
   auto store = scenario.cluster.get_store().create_client(scenario.cluster_operator.get_loop());
   store->execute_transaction({{}, {{kRecordKey, encode_control_value(next)}}}, 1s, [](const auto&) {});
@@ -368,14 +367,14 @@ TEST(RejoinTest, DistantOldPrimaryStaysAsynchronous) {
     run_until_standby(scenario, "b");
     scenario.start_site("c");
     scenario.run_for(kObservationDuration);
-    EXPECT_EQ(scenario.cluster_operator.get_status().state.record->preferred_standby, "");
+    EXPECT_FALSE(is_standby_return_pending(*scenario.cluster_operator.get_status().state.record));
     EXPECT_EQ(scenario.cluster_operator.get_configuration().synchronous_site, "b");
   });
 }
 
 // One stream takes 130 ms to site c, whose round trip is 30 ms. That is within five round trips.
 void check_distant_stability(bool has_bursts, Duration timeout) {
-  check_scenario_with_expected_failure(
+  check_scenario(
       [=](Scenario& scenario) {
         scenario.cluster.get_store().disable_anomalies();
         scenario.run_for(2s);
@@ -396,21 +395,18 @@ void check_distant_stability(bool has_bursts, Duration timeout) {
         }
         for (int count = 0; count < timeout / 10ms; ++count) {
           const auto record = scenario.cluster_operator.get_status().state.record;
-          if (record && record->preferred_standby.empty()) break;
+          if (record && record->configuration.synchronous_site == "c") break;
           Program payment = scenario.workload.draw_payment(0);
           if (!has_bursts) payment.message_size = 100;
           scenario.workload.submit_program({"a", {2}}, payment, [](const CommitAttempt&) {});
           scenario.run_for(10ms);
         }
-        const std::string standby = scenario.cluster_operator.get_status().state.record->preferred_standby;
-        // SendWindow can also drain the longer path without a burst.
-        if (!has_bursts && !standby.empty())
-          throw Violation("{}preferred_standby={}", kExpectedFailurePrefix, standby);
-        EXPECT_EQ(standby, "");
+        EXPECT_EQ(scenario.cluster_operator.get_configuration().synchronous_site, "c");
         set_delay({});
       },
       {.adjust_settings = [](ClusterSettings& settings) {
         settings.sites = {{"a", 2}, {"b", 1}, {"c", 1}};
+        settings.standby_list = "a,c";
         settings.instance.agent.standby_stability_duration = kStabilityDuration;
         settings.instance.log.min_placement_access_count = 1'000'000;
         settings.instance.shipping = {};

@@ -1,6 +1,8 @@
 #include "testing/simulation/seed_runner.h"
 
+#include <absl/time/time.h>
 #include <sys/resource.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -13,7 +15,6 @@
 namespace redoguard {
 namespace {
 
-constexpr rlim_t kMaxCpuSeconds = 120;
 constexpr size_t kMaxErrorOutputSize = 4000;
 
 using TemporaryFile = std::unique_ptr<FILE, int (*)(FILE*)>;
@@ -32,11 +33,17 @@ Bytes read_file(FILE* file) {
   return content;
 }
 
-[[noreturn]] void run_child(const SimulationOptions& options, const Child& child) {
-  const rlimit cpu_limit{kMaxCpuSeconds, kMaxCpuSeconds + 1};
+// SIGVTALRM ends a process that loops inside one event.
+void restart_stall_timer(Duration timeout) {
+  const itimerval timer{.it_value = absl::ToTimeval(absl::FromChrono(timeout))};
+  setitimer(ITIMER_VIRTUAL, &timer, nullptr);
+}
+
+[[noreturn]] void run_child(SimulationOptions options, const Child& child) {
   const rlimit core_limit{0, 0};
-  setrlimit(RLIMIT_CPU, &cpu_limit);
   setrlimit(RLIMIT_CORE, &core_limit);
+  options.on_progress = [timeout = options.stall_timeout] { restart_stall_timer(timeout); };
+  options.on_progress();
   dup2(fileno(child.error_file.get()), STDERR_FILENO);
   const Bytes result = encode_value(run_simulation(options));
   std::fwrite(result.data(), 1, result.size(), child.result_file.get());
@@ -93,7 +100,7 @@ const std::vector<std::pair<std::string, Mutation>>& get_mutation_names() {
       {"values-repeat-scn", Mutation::kValuesRepeatScn},
       {"commit-below-values", Mutation::kCommitBelowValues},
       {"omit-value-dependency", Mutation::kOmitValueDependency},
-      {"refuse-without-receipts", Mutation::kRefuseWithoutReceipts},
+      {"refuse-without-outcome-records", Mutation::kRefuseWithoutOutcomeRecords},
       {"recompute-cut", Mutation::kRecomputeCut},
       {"seed-without-segments", Mutation::kSeedWithoutSegments},
       {"vote-with-old-store-member", Mutation::kVoteWithOldStoreMember},

@@ -53,7 +53,7 @@ void draw_slow_timing(Scheduler& scheduler, InstanceSettings& settings) {
   log.gossip_interval = 50ms;
   log.heartbeat_delay = scheduler.draw_element({1ms, 5ms, 20ms});
   log.lazy_heartbeat_delay = std::max<Duration>(log.heartbeat_delay, 10ms);
-  log.round_interval = scheduler.draw_element({400us, 3000us});
+  log.group_commit_interval = scheduler.draw_element({400us, 3000us});
   log.standby_silence_limit = scheduler.draw_element({200ms, 1000ms});
   shipping.keepalive_interval = 50ms;
   shipping.idle_probe_interval = 100ms;
@@ -65,6 +65,11 @@ void draw_slow_timing(Scheduler& scheduler, InstanceSettings& settings) {
 void ClusterSettings::set_reference_horizon(uint64_t scn_count, Duration duration) {
   storage.reference_horizon = instance.log.reference_horizon = scn_count;
   instance.log.horizon_duration = duration;
+}
+
+void ClusterSettings::add_site_d() {
+  sites.insert(sites.end() - 1, {"d", sites[1].instance_count});
+  standby_list = "a,b,d";
 }
 
 ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler, bool has_production_timing) {
@@ -98,6 +103,11 @@ ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler, bool has_pr
   shipping.window_size = scheduler.draw_element({256, 4096}) * kKibibyte;
   shipping.recent_frames_size = scheduler.draw_element({32, 4096}) * kKibibyte;
   shipping.read_size = scheduler.draw_element({64, 1024}) * kKibibyte;
+  // Half of the clusters use the cascade at any rate, and half of those with a buffer that often lacks a
+  // chunk.
+  if (shipping.read_size == 64 * kKibibyte) shipping.min_cascade_rate = 0;
+  shipping.cascade_buffer_size = shipping.recent_frames_size;
+  shipping.cascade_retry_delay = 100ms;
 
   draw_applier_settings(scheduler, settings.instance.applier);
   settings.instance.snapshot.cache_size = scheduler.draw_element({16, 4096}) * kPageSize;
@@ -220,8 +230,9 @@ void SimulatedCluster::create_process(Node& node) {
     storage.site = node.host.site;
     storage.sites = list_sites();
     node.storage = std::make_unique<StorageService>(process, get_disk(node.host.site), storage);
-    node.ingest =
-        std::make_unique<RedoIngest>(node.storage->get_loop(), node.host.site, settings_.instance.shipping);
+    node.ingest = std::make_unique<RedoIngest>(
+        node.storage->get_loop(), process.create_loop("cascade"), node.host.site, settings_.instance.shipping,
+        [&storage = *node.storage] { return storage.get_stall_time(); });
     return create_rejoiner(node);
   }
   node.session_loop = &process.create_loop("session");

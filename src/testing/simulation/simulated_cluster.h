@@ -21,7 +21,10 @@ struct ClusterSettings {
   CollectorSettings collector;
   // Otherwise periodic work is less frequent, because it dominates the cost of a run.
   bool has_production_timing = false;
+  std::string standby_list = "b";  // As for `--sync-standby`.
 
+  // Adds site d to the city and to the list. The distant site stays the last one.
+  void add_site_d();
   // `duration` is the time in which an idle clock advances by `scn_count`.
   void set_reference_horizon(uint64_t scn_count, Duration duration);
   [[nodiscard]] static ClusterSettings draw_settings(Scheduler& scheduler, bool has_production_timing);

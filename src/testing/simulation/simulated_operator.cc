@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/control/protection_terms.h"
 #include "cluster/control/record_order.h"
 #include "common/protocol/stream_positions.h"
 
@@ -29,7 +30,7 @@ SimulatedOperator::SimulatedOperator(Environment& environment, SimulatedCluster&
 void SimulatedOperator::start_initialization() {
   const std::vector<std::string> sites = cluster_.list_sites();
   start_command("init", sites[0], [&](OperatorClient& client, OperatorClient::Callback callback) {
-    client.initialize_cluster(sites[0], sites[1], std::move(callback));
+    client.initialize_cluster(sites[0], cluster_.get_settings().standby_list, std::move(callback));
   });
 }
 
@@ -126,17 +127,16 @@ bool SimulatedOperator::is_synchronous_standby_empty() const {
   };
   // A restarted primary must also be compared with a replaced standby, until a site has passed a later
   // barrier.
-  const auto is_required_and_empty = [&](const ReplacedStandby& standby) {
-    return is_empty(standby.site) && std::ranges::none_of(status_.state.statuses, [&](const auto& entry) {
+  const auto is_required_and_empty = [&](const ProtectionTerm& term) {
+    return is_empty(term.get_standby()) &&
+           std::ranges::none_of(status_.state.statuses, [&](const auto& entry) {
              const auto& [site, status] = entry;
              return site != record_.configuration.primary_site && !status.is_empty() &&
-                    status.is_in_epoch_of(record_) &&
-                    std::max(status.control.verified_term,
-                             status.storage.view.verification.protection_term) >= standby.end_term;
+                    status.is_in_epoch_of(record_) && status.get_verified_term() > term.id;
            });
   };
   return is_empty(record_.configuration.synchronous_site) ||
-         std::ranges::any_of(record_.list_replaced_standbys(), is_required_and_empty);
+         std::ranges::any_of(list_live_terms(record_), is_required_and_empty);
 }
 
 bool SimulatedOperator::is_complete_since(Duration time) const {
@@ -226,6 +226,7 @@ void SimulatedOperator::start_command(const std::string& name, const std::string
       loop_, cluster_.get_settings().sites, create_store_,
       OperatorSettings{.timeout = 3s,
                        .status_timeout = kStatusTimeout,
+                       .max_status_timeout = kStatusTimeout,
                        .request_timeout = 2s,
                        .poll_interval = 50ms,
                        .copy_batch_page_count = scheduler_.draw_element({16U, 128U}),
@@ -271,6 +272,8 @@ void SimulatedOperator::read_stored_record() {
 
 // The lag was measured after `status_time_`, so the commit point's time is at least the one recorded here.
 void SimulatedOperator::record_lags() {
+  // An operator whose clock is behind understates a lag.
+  if (history_.clocks.has_backward_step(status_time_, scheduler_.get_time())) return;
   for (const SiteReport& report : status_.sites) {
     if (!report.published_scn || !report.apply_lag) continue;
     const CommitPoint point{*report.published_scn, kWallClockStart + std::chrono::floor<WallTime::duration>(

@@ -37,6 +37,7 @@ class SimulatedOperator {
   void wait_for_commands();
   void wait_for_status();
 
+  [[nodiscard]] const Host& get_host() const { return process_.get_host(); }
   [[nodiscard]] EventLoop& get_loop() { return loop_; }
   [[nodiscard]] const ClusterStatus& get_status() const { return status_; }
   // The newest that was seen. Requires a status with a record.

@@ -7,6 +7,7 @@
 #include "common/base/check.h"
 #include "common/protocol/failure_timing.h"
 #include "query/tree/page_allocator.h"
+#include "testing/simulation/clock_steps.h"
 #include "testing/simulation/fault_injector.h"
 #include "testing/simulation/frame_checker.h"
 #include "testing/simulation/history_checker.h"
@@ -25,6 +26,16 @@ bool uses_index_workload(const SimulationOptions& options) {
   return options.has_index_workload || (!options.run_scenario && options.seed % 10 == 9);
 }
 
+bool uses_clock_steps(const SimulationOptions& options) {
+  return options.has_clock_steps ||
+         (options.mutation == Mutation::kNone && options.fault_names.empty() && options.seed % 10 == 7);
+}
+
+bool uses_site_d(const SimulationOptions& options) {
+  return options.has_site_d ||
+         (!options.run_scenario && options.mutation == Mutation::kNone && options.seed % 4 == 2);
+}
+
 ClusterSettings draw_settings(Environment& environment, const SimulationOptions& options) {
   Scheduler& scheduler = environment.get_scheduler();
   ClusterSettings settings =
@@ -32,6 +43,12 @@ ClusterSettings draw_settings(Environment& environment, const SimulationOptions&
   if (!options.run_scenario && !settings.has_production_timing && scheduler.draw_percent(20))
     environment.set_clock_slew(failure_timing::kClockSlewDivisor);
   settings.collector.pending_change_timeout = 500ms;
+  if (!options.run_scenario)
+    settings.instance.agent.isolation_timeout = scheduler.draw_element({0s, 0s, 1s, 2s});
+  if (!options.run_scenario && scheduler.draw_percent(25)) settings.instance.agent.failover_timeout = 250ms;
+  // A script that cuts the links from the primary to a site expects that no redo reaches that site.
+  if (options.run_scenario) settings.instance.shipping.min_cascade_rate = ShippingSettings{}.min_cascade_rate;
+  if (uses_site_d(options)) settings.add_site_d();
   if (options.adjust_settings) options.adjust_settings(settings);
   return settings;
 }
@@ -47,10 +64,15 @@ class Simulation {
         workload_(environment_, cluster_, history_),
         faults_(environment_, cluster_, operator_, workload_, index_workload_, history_, options.fault_names),
         clients_(operator_.get_loop()) {
-    history_.wall_clock_start = kWallClockStart;
     if (options.mutation != Mutation::kNone && !options.checks_protection_of_mutation)
       workload_.get_protection_checker().disable_check();
+    scheduler_.set_progress_observer([this, &options] {
+      if (options.on_progress) options.on_progress();
+      if (scheduler_.get_event_count() > options.max_event_count)
+        throw Violation("the run does not end: max_event_count={}", options.max_event_count);
+    });
     check_appended_frames(environment_.get_network());
+    check_rollback_parts(environment_.get_network());
     record_frame_times(environment_.get_network(), history_);
     environment_.get_network().add_observer([this](const Host&, const Host&, const Message& message) {
       has_forwarded_programs_ |= message.type == ForwardedPrograms::kType;
@@ -69,7 +91,11 @@ class Simulation {
     if (options.run_scenario) {
       options.run_scenario({environment_, cluster_, operator_, workload_, history_});
     } else {
-      faults_.run_faults(scheduler_.draw_duration(1s, scheduler_.draw_percent(10) ? 30s : 8s));
+      const Duration duration = scheduler_.draw_duration(1s, scheduler_.draw_percent(10) ? 30s : 8s);
+      if (uses_clock_steps(options))
+        schedule_clock_steps({environment_, cluster_, operator_, workload_, history_}, options.seed,
+                             duration);
+      faults_.run_faults(duration);
     }
     faults_.wait_for_complete_cluster();
     workload_.stop_clients();
@@ -98,6 +124,11 @@ class Simulation {
       wait_for("the values of site " + site, [&] { return try_value_check(site); });
     for (const std::string& site : cluster_.list_sites())
       wait_for("the void export of site " + site, [&] { return has_exported_void_redo(site); });
+    wait_for("every lag to be known", [&] {
+      return std::ranges::all_of(operator_.get_status().sites, [](const SiteReport& site) {
+        return site.apply_lag || !site.published_scn;
+      });
+    });
     check_history(history_, *final_state);
     cluster_.get_epoch_tracker().check_scn_ranges();
     operator_.check_rewinds();
@@ -240,7 +271,8 @@ class Simulation {
     };
     if (has_forwarded_programs_) spdlog::info("the run forwarded programs");
     if (std::ranges::any_of(history_.attempts, is_answered_lookup))
-      spdlog::info("the run answered short reads");
+      spdlog::info("the run answered point lookups");
+    if (workload_.get_cached_lookup_count() > 0) spdlog::info("the run answered lookups from cached pages");
     if (std::ranges::any_of(operator_.get_status().state.statuses, has_deleted_values))
       spdlog::info("the run deleted values");
   }
@@ -251,9 +283,9 @@ class Simulation {
       return cluster_.get_disk(site).has_lost_write();
     };
     const std::vector<BranchCount> branches = log_.get_branch_counts();
-    if (std::ranges::find(branches, kLostPageWriteDamage, &BranchCount::name) != branches.end() &&
+    if (std::ranges::find(branches, kLostPageWriteMessage, &BranchCount::name) != branches.end() &&
         std::ranges::none_of(cluster_.list_sites(), has_lost_write)) {
-      throw Violation("false damage report: {}", kLostPageWriteDamage);
+      throw Violation("false damage report: {}", kLostPageWriteMessage);
     }
   }
 

@@ -34,10 +34,17 @@ struct SimulationOptions {
   Mutation mutation = Mutation::kNone;
   TraceLevel trace_level = TraceLevel::kNone;             // The trace goes to standard output.
   std::function<void(ClusterSettings&)> adjust_settings;  // Changes what the seed has drawn.
+  // A count instead of a CPU time, so that a seed has the same result on every machine and in every build.
+  uint64_t max_event_count = 6'000'000;
+  // The CPU time after which run_seeds ends a run that has not called `on_progress`.
+  Duration stall_timeout = 60s;
+  std::function<void()> on_progress;
   std::vector<std::string> fault_names;  // The kinds of random faults. If empty, the seed picks them.
   // Replaces the random faults. It ends its own faults, and may throw Violation.
   std::function<void(const ScenarioContext&)> run_scenario;
   bool has_index_workload = false;  // An IndexWorkload runs beside the payments.
+  bool has_clock_steps = false;     // Wall clocks step beside the random faults.
+  bool has_site_d = false;          // A fourth site is the second listed standby.
   // If false, a run with a mutation skips ProtectionChecker, so that the scenario's own check must detect it.
   bool checks_protection_of_mutation = true;
 };
@@ -58,7 +65,7 @@ struct SimulationResult {
   std::vector<BranchCount> branch_counts;  // Ascending by name.
 };
 
-// Runs three sites under load and faults, ends the faults, and checks progress and the clients' history. It
+// Runs a cluster under load and faults, ends the faults, and checks progress and the clients' history. It
 // replaces the process's logger and mutation, and a failed REDOGUARD_CHECK aborts; run_seeds isolates these
 // effects.
 [[nodiscard]] SimulationResult run_simulation(const SimulationOptions& options);

@@ -18,7 +18,8 @@ TEST(SimulationTest, FixedSeedsKeepThePromisesAndReachRareBranches) {
     for (const BranchCount& branch : result.branch_counts) branch_counts[branch.name] += branch.count;
     return true;
   };
-  run_seeds({}, 150, kJobCount, check_result);
+  // The longest test by far. With kJobCount, all others would end minutes earlier.
+  run_seeds({}, 150, 4 * kJobCount, check_result);
   // Few of those seeds damage a disk, and sometimes none does.
   run_seeds({.fault_names = {"damage-disk", "lose-page-write", "replace-applier", "lose-power"}}, 20,
             kJobCount, check_result);
@@ -44,7 +45,8 @@ TEST(SimulationTest, FixedSeedsKeepThePromisesAndReachRareBranches) {
                            "fault with required progress",
                            "an applier reads the handoff log",
                            "the run forwarded programs",
-                           "the run answered short reads",
+                           "the run answered point lookups",
+                           "the run answered lookups from cached pages",
                            "the run deleted values",
                            "relocating values",
                            "deleting unused pages"}) {
@@ -61,6 +63,35 @@ TEST(SimulationTest, EqualSeedsGiveEqualTraces) {
   }
 }
 
+std::string get_failure_of_one_seed(const SimulationOptions& options) {
+  std::string failure;
+  run_seeds(options, 1, 1, [&](const SimulationResult& result) {
+    failure = result.failure;
+    return true;
+  });
+  return failure;
+}
+
+TEST(SimulationTest, EndlessEventsFailTheRun) {
+  const auto schedule_endless_events = [](const ScenarioContext& context) {
+    Scheduler& scheduler = context.environment.get_scheduler();
+    std::function<void()> event = [&] { scheduler.schedule_after(0s, [&] { event(); }); };
+    event();
+    scheduler.run_for(1s);
+  };
+  EXPECT_EQ(get_failure_of_one_seed({.run_scenario = schedule_endless_events}),
+            "the run does not end: max_event_count=6000000");
+}
+
+TEST(SimulationTest, EndlessLoopInOneEventFailsTheRun) {
+  const auto loop_endlessly = [](const ScenarioContext& context) {
+    const volatile bool is_looping = true;
+    while (is_looping) context.environment.get_scheduler().record_trace(0);
+  };
+  const std::string failure = get_failure_of_one_seed({.stall_timeout = 1s, .run_scenario = loop_endlessly});
+  EXPECT_TRUE(failure.starts_with("process died: Virtual timer expired")) << failure;
+}
+
 // With all kinds of faults, the search for these mutations takes hundreds of seeds.
 std::vector<std::string> select_fault_names(Mutation mutation) {
   switch (mutation) {
@@ -75,7 +106,7 @@ std::vector<std::string> select_fault_names(Mutation mutation) {
       return {"crash-with-unsent-appends"};
     case Mutation::kRecomputeCut:
       return {"depose-running-primary", "replace-applier"};
-    case Mutation::kRefuseWithoutReceipts:
+    case Mutation::kRefuseWithoutOutcomeRecords:
       return {"cut-inside-site"};
     case Mutation::kValuesRepeatScn:
       return {"reset-connections"};

@@ -51,6 +51,25 @@ TEST(SitesOffTest, ThirdSiteWithANewerRecordLearnsOfThePromotion) {
   });
 }
 
+// The slow disk makes the command send requests between the cut and the opening of site c.
+TEST(SitesOffTest, ThirdSiteLearnsTheEpochOfATargetThatOpensSlowly) {
+  check_scenario([](Scenario& scenario) {
+    isolate_synchronous_site_c(scenario);
+    set_site_power(scenario, {"a"}, false);
+    scenario.run_for(4s);
+    scenario.cluster.get_disk("c").set_extra_latency(20ms);
+    scenario.cluster_operator.start_failover("c", {true, {"a"}, ProtectionMode::kMaximumPerformance});
+    scenario.cluster_operator.wait_for_commands();
+    ASSERT_TRUE(is_writable(scenario, "c"));
+    scenario.cluster.get_disk("c").set_extra_latency({});
+    scenario.cluster_operator.wait_for_status();
+    const SiteStatus& status = scenario.cluster_operator.get_status().state.statuses.at("b");
+    EXPECT_EQ(status.control.newest_record->configuration.primary_site, "c");
+    set_site_power(scenario, {"a"}, true);
+    end_isolation(scenario);
+  });
+}
+
 TEST(SitesOffTest, InterruptedPromotionOpensOnlyAfterTheThirdSiteHasLearnedOfIt) {
   check_scenario([](Scenario& scenario) {
     isolate_synchronous_site_c(scenario);

@@ -3,16 +3,18 @@
 #include "common/base/serialization.h"
 #include "query/pgwire/field_reader.h"
 #include "query/program/backend_messages.h"
+#include "query/program/cached_page_run.h"
 #include "query/program/program_executor.h"
 #include "query/program/program_submission.h"
+#include "query/program/service_program.h"
 #include "query/program/statement_error.h"
-#include "query/sql/executor.h"
-#include "query/sql/value_codec.h"
+#include "query/sql/executor/executor.h"
+#include "query/sql/types/value_codec.h"
 
 namespace redoguard {
 namespace {
 
-constexpr Duration kReservationDuration = 100ms;
+constexpr Duration kLockDuration = 100ms;
 
 std::vector<sql::TypeId> list_parameter_types(const SqlStatement& statement) {
   std::vector<sql::TypeId> types;
@@ -63,20 +65,27 @@ class RowCollector final : public sql::RowSink {
 
 struct PendingTransaction {
   std::shared_ptr<StatementCache> cache;
-  ReservationRequest reservation;
+  LockRequest lock_request;
   RequestSender send_request;
   CommitCallback callback;
-  bool is_short_read = false;
+  bool is_point_lookup = false;
   ProgramBuilder builder{64 * kMebibyte};
-  ProgramSubmission submission{*cache, builder, reservation.priority, 0};
+  ProgramSubmission submission{*cache, builder, lock_request.priority, 0};
 };
 
 void send_next_request(const std::shared_ptr<PendingTransaction>& pending) {
-  CommitRequest request = pending->submission.build_request(pending->reservation, [] {});
-  request.placement.is_short_read = pending->is_short_read;
+  CommitRequest request = pending->submission.build_request(pending->lock_request, [] {});
+  request.placement.is_point_lookup = pending->is_point_lookup;
   pending->send_request(std::move(request), [pending](CommitResult result) {
-    pending->submission.handle_result(result) ? send_next_request(pending)
-                                              : pending->callback(std::move(result));
+    if (pending->submission.handle_result(result)) return send_next_request(pending);
+    // As a session does after a commit that has not released its locks.
+    const LockRequest& lock_request = pending->lock_request;
+    if (lock_request.kind == ProgramKind::kCommit &&
+        (has_status(result, ProgramStatus::kQueued) ||
+         (lock_request.needs_coordinator && !has_output(result)))) {
+      pending->send_request(build_lock_request(lock_request), [](const CommitResult&) {});
+    }
+    pending->callback(std::move(result));
   });
 }
 
@@ -88,25 +97,30 @@ SqlSubmitter create_sql_submitter() {
   return [cache = std::make_shared<StatementCache>()](const SqlTransaction& transaction, WallTime time,
                                                       RequestSender send_request, CommitCallback callback) {
     static sql::QueryParser parser;
-    const ReservationRequest reservation{
-        .kind = transaction.is_preview ? ProgramKind::kPreview : ProgramKind::kCommit,
-        .has_reservations = transaction.has_reservations,
-        .is_retry = transaction.has_reservations,
-        .ignores_reservations = transaction.is_short_read,
+    const LockRequest lock_request{
+        .kind = transaction.is_locking_read ? ProgramKind::kLockingRead : ProgramKind::kCommit,
+        .needs_coordinator = transaction.needs_coordinator,
+        .ignores_reservations = transaction.is_point_lookup,
         .owner_id = transaction.owner_id,
         .priority = time,
-        .duration = kReservationDuration};
+        .reservation_duration = kLockDuration,
+        .idle_timeout = kLockDuration};
     const std::shared_ptr<PendingTransaction> pending(
-        new PendingTransaction{cache, reservation, std::move(send_request), std::move(callback)});
-    pending->is_short_read = transaction.is_short_read;
+        new PendingTransaction{cache, lock_request, std::move(send_request), std::move(callback)});
+    pending->is_point_lookup = transaction.is_point_lookup;
     ProgramBuilder& builder = pending->builder;
     for (const SqlStatement& statement : transaction.statements) {
-      builder.add_statement({.reserves_rows = transaction.is_preview,
-                             .statement = parser.parse_prepared_statement(statement.text),
-                             .parameter_types = Bytes(get_type_bytes(list_parameter_types(statement))),
-                             .parameters = builder.append_parameters(
-                                 [&](Bytes& block) { append_parameters(statement, block); }),
-                             .allows_pending_change = transaction.allows_pending_change});
+      // Each pending change needs its own identifier.
+      const sql::RandomBlock change_seed{static_cast<uint64_t>(time.time_since_epoch().count()),
+                                         std::hash<std::string_view>()(statement.text)};
+      builder.add_statement(
+          {.reserves_rows = transaction.is_locking_read,
+           .statement = parser.parse_prepared_statement(statement.text),
+           .parameter_types = Bytes(get_type_bytes(list_parameter_types(statement))),
+           .parameters =
+               builder.append_parameters([&](Bytes& block) { append_parameters(statement, block); }),
+           .random_seed = transaction.allows_pending_change ? change_seed : sql::RandomBlock{},
+           .allows_pending_change = transaction.allows_pending_change});
     }
     send_next_request(pending);
   };
@@ -152,6 +166,32 @@ SqlReader create_sql_reader() {
     }
     return result;
   };
+}
+
+void start_cached_lookup(Engine& engine, const SqlReader& reader, const std::vector<SqlStatement>& statements,
+                         const std::function<void(std::optional<SqlResult>)>& callback) {
+  const Engine::Access access = engine.get_access();
+  const std::optional<CommitPoint> point = engine.get_snapshot_source().get_commit_point();
+  if (!point || access.mode != AccessMode::kReadWrite) return callback(std::nullopt);
+  CachedPageRun run(engine.get_snapshot_source(), *point, access.stream_count);
+  SqlResult result;
+  try {
+    result = reader(statements, run.get_context());
+  } catch (const CachedPageRun::LimitExceeded&) {
+    return callback(std::nullopt);
+  }
+  if (const std::optional<PageId> page_id = run.get_missing_page_id())
+    engine.get_snapshot_source().fetch_pages({*page_id}, *point, [](const auto& /*pages*/) {});
+  if (run.is_incomplete() || !result.error.empty()) return callback(std::nullopt);
+  const auto finish_lookup = [=, &engine](const Result<>& confirmation) {
+    const bool is_confirmed = confirmation && engine.get_access().generation == access.generation;
+    callback(is_confirmed ? std::optional(result) : std::nullopt);
+  };
+  engine.validate_pages(*point, run.get_read_page_ids(),
+                        [=, &engine, dependencies = run.get_dependencies()](bool is_valid) {
+                          if (!is_valid) return callback(std::nullopt);
+                          engine.confirm_read(*point, dependencies, finish_lookup);
+                        });
 }
 
 }  // namespace redoguard

@@ -4,7 +4,7 @@
 
 #include <variant>
 
-#include "common/protocol/commit.h"
+#include "common/protocol/engine.h"
 
 namespace redoguard {
 
@@ -15,11 +15,11 @@ struct SqlStatement {
 
 struct SqlTransaction {
   std::vector<SqlStatement> statements;
-  uint64_t owner_id = 0;          // Shared by a preview and its commit.
-  bool is_preview = false;        // Reserves the rows that it reads, and rolls back.
-  bool has_reservations = false;  // It is or follows a preview.
-  bool is_short_read = false;
-  bool allows_pending_change = false;  // See sql::ExecutionContext.
+  uint64_t owner_id = 0;           // Shared by a locking read and its commit.
+  bool is_locking_read = false;    // Locks the rows that it reads, and rolls back.
+  bool needs_coordinator = false;  // It is or follows a locking read.
+  bool is_point_lookup = false;
+  bool allows_pending_change = false;  // See derive_change_id.
 };
 
 using SqlRow = std::vector<std::string>;  // In text format.
@@ -27,7 +27,7 @@ using SqlRow = std::vector<std::string>;  // In text format.
 struct SqlResult {
   std::vector<std::vector<SqlRow>> statement_rows;  // Of each statement that succeeded.
   std::string error;                                // The SQLSTATE and the message.
-  bool is_queued = false;                           // The program did not run, because of a reservation.
+  bool is_queued = false;                           // The program did not run, because of a row lock.
   uint64_t last_row_count = 0;
 };
 
@@ -44,5 +44,9 @@ using SqlSubmitter =
 // run is incomplete afterwards.
 using SqlReader = std::function<SqlResult(const std::vector<SqlStatement>&, const RunContext&)>;
 [[nodiscard]] SqlReader create_sql_reader();
+
+// Runs a lookup on cached pages as a session does. `callback` gets nullopt if the lookup must run elsewhere.
+void start_cached_lookup(Engine& engine, const SqlReader& reader, const std::vector<SqlStatement>& statements,
+                         const std::function<void(std::optional<SqlResult>)>& callback);
 
 }  // namespace redoguard

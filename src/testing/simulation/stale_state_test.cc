@@ -198,5 +198,46 @@ TEST(StaleStateTest, RewindToAnotherForkReplacesThePagesOfAnInterruptedRewind) {
       }});
 }
 
+// Site a still has the only redo of commits that the promotion of site b kept and that of site c drops.
+TEST(StaleStateTest, RewindWithCopiedPagesExportsWhatALaterEpochDrops) {
+  check_scenario(
+      [](Scenario& scenario) {
+        set_site_power(scenario, {"c"}, false);
+        scenario.run_until_next_commit_is_published("b");
+        set_site_power(scenario, {"a", "b"}, false);
+        set_site_power(scenario, {"a"}, true);
+        force_promotion(scenario, "a", {"b", "c"});
+        scenario.run_for(7s);
+        set_site_power(scenario, {"a"}, false);
+        set_site_power(scenario, {"b"}, true);
+        force_promotion(scenario, "b", {"a", "c"});
+
+        // The first update of the site record after BeginCopy stores that the pages are copied.
+        const std::shared_ptr<bool> is_copying = scenario.observe_message(BeginCopy::kType);
+        const auto are_pages_copied = std::make_shared<bool>();
+        scenario.environment.get_network().add_observer(
+            [=](const Host& source, const Host&, const Message& message) {
+              *are_pages_copied |= *is_copying && source.site == SimulatedOperator::kSite &&
+                                   message.type == UpdateSiteRecord::kType;
+            });
+        set_site_power(scenario, {"a"}, true);
+        ASSERT_TRUE(scenario.environment.get_scheduler().run_until([&] { return *are_pages_copied; }, 20s));
+        scenario.cluster_operator.set_repair_percent(0);
+        set_site_power(scenario, {"b"}, false);
+        scenario.run_for(200ms);
+        scenario.cluster_operator.interrupt_commands();
+        set_site_power(scenario, {"a"}, false);
+        set_site_power(scenario, {"c"}, true);
+        force_promotion(scenario, "c", {"a", "b"});
+        scenario.cluster_operator.set_repair_percent(100);
+        set_site_power(scenario, {"a", "b"}, true);
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        settings.storage.min_retained_redo_size = settings.storage.max_retained_redo_size = 256 * kMebibyte;
+        // The deletion of values would prevent the rewind.
+        settings.set_reference_horizon(kReferenceHorizon, 60s);
+      }});
+}
+
 }  // namespace
 }  // namespace redoguard

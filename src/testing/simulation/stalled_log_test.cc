@@ -7,7 +7,7 @@ namespace {
 
 const Host kStalledHost{"a", {1}};
 
-SimulationOptions make_options(uint32_t instance_count, bool is_automatic_failover_enabled) {
+SimulationOptions make_stalled_log_options(uint32_t instance_count, bool is_automatic_failover_enabled) {
   return {.adjust_settings = [=](ClusterSettings& settings) {
     settings.sites = {{"a", instance_count}, {"b", 1}, {"c", 1}};
     settings.instance.agent.is_automatic_failover_enabled = is_automatic_failover_enabled;
@@ -35,7 +35,7 @@ TEST_P(StalledLogTest, CommitsAndReadsAreAnsweredDuringTheStall) {
           EXPECT_TRUE(attempt.host != kStalledHost || attempt.end_time != 0s);
         scenario.run_for(2s);
       },
-      make_options(GetParam(), false));
+      make_stalled_log_options(GetParam(), false));
 }
 
 INSTANTIATE_TEST_SUITE_P(InstanceCount, StalledLogTest, testing::Values(1, 3));
@@ -56,7 +56,7 @@ TEST_P(StalledPrimaryTest, StandbyTakesOverWhenTheLeaseOfTheLastInstanceHasExpir
         EXPECT_NE(attempt.end_time, 0s);
         EXPECT_GT(attempt.outcome, CommitOutcome::kRolledBack);
       },
-      make_options(1, true));
+      make_stalled_log_options(1, true));
 }
 
 INSTANTIATE_TEST_SUITE_P(Loop, StalledPrimaryTest, testing::Values("log", "writer"));

@@ -18,7 +18,7 @@ uint64_t fetch_redo_size(Scenario& scenario, const std::string& site) {
 }
 
 // Replaces the small buffers and long intervals that a seed draws.
-SimulationOptions make_options(uint32_t instance_count) {
+SimulationOptions make_takeover_time_options(uint32_t instance_count) {
   return {.adjust_settings = [instance_count](ClusterSettings& settings) {
     settings.sites = {{"a", instance_count}, {"b", instance_count}, {"c", 1}};
     settings.instance.agent = {};
@@ -38,7 +38,7 @@ TEST(TakeoverTimeTest, CommitsResumeInTimeAfterAStallOfTheLastInstance) {
         stall_loop(scenario, {"a", {1}}, scheduler.draw_element({"log", "writer"}), 4s);
         EXPECT_TRUE(scenario.workload.wait_for_commit(failure_timing::kMaxTakeoverTime));
       },
-      make_options(1));
+      make_takeover_time_options(1));
 }
 
 // Leaves site c behind site b, limits the link between them, and returns the transfer time of the backlog.
@@ -75,7 +75,7 @@ TEST(TakeoverTimeTest, OpenPrimaryWaitsOnlyForTheBacklogOfItsNewStandby) {
         scenario.set_shipping_cut(false, {"c"});
         scenario.start_site("a");
       },
-      make_options(2));
+      make_takeover_time_options(2));
 }
 
 TEST(TakeoverTimeTest, CommitsResumeInTimeWithABacklogOfTheRemainingStandby) {
@@ -87,7 +87,7 @@ TEST(TakeoverTimeTest, CommitsResumeInTimeWithABacklogOfTheRemainingStandby) {
         scenario.set_shipping_cut(false, {"c"});
         scenario.start_site("a");
       },
-      make_options(2));
+      make_takeover_time_options(2));
 }
 
 }  // namespace

@@ -161,6 +161,13 @@ inline void set_isolation(Scenario& scenario, const std::string& site, bool is_i
   }
 }
 
+// While cut, the instances of `site` have only the write leases in the store.
+inline void set_grant_cut(Scenario& scenario, const std::string& site, const std::string& standby,
+                          bool is_cut) {
+  for (const Host& host : scenario.cluster.list_instances(site))
+    scenario.environment.get_network().set_service_cut(host, {standby}, Service::kStorage, is_cut);
+}
+
 inline void stall_loop(Scenario& scenario, const Host& host, const std::string& name, Duration duration) {
   std::list<SimulatedLoop>& loops = scenario.cluster.get_node(host).process->get_loops();
   std::ranges::find(loops, name, &SimulatedLoop::get_name)->stall_thread(duration);

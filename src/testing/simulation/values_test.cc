@@ -139,6 +139,96 @@ TEST(ValuesTest, RelocationEndsAlthoughItsCopiesAreSparse) {
       Mutation::kNone, "", [](ClusterSettings& settings) { settings.collector.max_batch_row_count = 1; });
 }
 
+TEST(ValuesTest, CopiesAmongUnreferencedValuesAreRelocatedAgain) {
+  const auto script = [](ValueScenario& scenario) {
+    scenario.commit_transaction({{"CREATE TABLE drafts (id bigint PRIMARY KEY, content text)"}});
+    scenario.fill_table("documents");
+    scenario.run_for(2s);
+    const uint64_t initial_size = scenario.get_statistics("a").relocated_size;
+    scenario.commit_transaction({{"DELETE FROM documents WHERE id % 8 <> 0"}});
+    std::vector<SqlStatement> statements(2 * kSegmentSize / kValueSize);
+    for (uint64_t row_id = 0; row_id < statements.size(); ++row_id)
+      statements[row_id] = {"INSERT INTO drafts VALUES ($1, $2)", {row_id, make_content(row_id, 1)}};
+    statements.push_back({"DELETE FROM drafts"});
+    scenario.wait_until("a relocation",
+                        [&] { return scenario.get_statistics("a").relocated_size > initial_size; });
+    // These outlast the relocation.
+    for (int commit_count = 0; commit_count < 32; ++commit_count) scenario.commit_transaction(statements);
+    scenario.run_for(6s);
+    const CollectorStatistics statistics = scenario.get_statistics("a");
+    // Batches of two rows are mostly padding, and a relocation must free more than two segments.
+    EXPECT_LE(statistics.stored_size.value(), 4 * statistics.live_size.value() + 3 * kSegmentSize);
+  };
+  check_value_scenario(script, Mutation::kNone, "", [](ClusterSettings& settings) {
+    // The copies and the transactions share one stream.
+    settings.sites = {{"a", 1}, {"b", 1}, {"c", 1}};
+    settings.collector.max_batch_row_count = 2;
+  });
+}
+
+// With one transaction per round trip, clients could write values faster than a relocation moves them.
+TEST(ValuesTest, RelocationCommitsConcurrentlyOnceTheDiskIsNearlyFull) {
+  const auto script = [](ValueScenario& scenario) {
+    scenario.fill_table("documents");
+    scenario.run_for(2s);
+    const auto get_row_count = [&] { return scenario.get_statistics("a").relocated_row_count; };
+    const uint64_t initial_row_count = get_row_count();
+    scenario.commit_transaction({{"DELETE FROM documents WHERE id % 8 <> 0"}});
+    uint64_t row_count = initial_row_count;
+    uint64_t max_step_row_count = 0;
+    scenario.wait_until("a relocation", [&] {
+      const uint64_t previous_row_count = std::exchange(row_count, get_row_count());
+      max_step_row_count = std::max(max_step_row_count, row_count - previous_row_count);
+      return row_count >= initial_row_count + kRowCount / 10;
+    });
+    EXPECT_EQ(max_step_row_count, 16);
+  };
+  check_value_scenario(script, Mutation::kNone, "", [](ClusterSettings& settings) {
+    settings.collector.max_batch_row_count = 1;
+    settings.collector.min_free_disk_size = UINT64_MAX;
+  });
+}
+
+TEST(ValuesTest, RelocationOfSmallValuesAmongOtherRedoFreesSpace) {
+  constexpr uint64_t kSmallValueSize = 300;
+  constexpr uint64_t kSmallRowCount = 8192;
+  constexpr uint64_t kOriginalSize = kSmallRowCount * kSmallValueSize;
+  const auto script = [&](ValueScenario& scenario) {
+    scenario.commit_transaction({{"CREATE TABLE drafts (id bigint PRIMARY KEY, content text)"},
+                                 {"CREATE TABLE messages (id bigint PRIMARY KEY, content text)"}});
+    std::vector<SqlStatement> statements;
+    for (uint64_t row_id = 0; row_id < kSmallRowCount; ++row_id) {
+      const std::string content = make_content(row_id, 0).substr(0, kSmallValueSize);
+      statements.push_back({"INSERT INTO messages VALUES ($1, $2)", {row_id, content}});
+      if (statements.size() == 512) scenario.commit_transaction(std::exchange(statements, {}));
+    }
+    scenario.run_for(3s);
+    const uint64_t initial_size = scenario.get_statistics("a").relocated_size;
+    const auto get_copied_size = [&] { return scenario.get_statistics("a").relocated_size - initial_size; };
+    scenario.commit_transaction({{"DELETE FROM messages WHERE id % 2 = 0"}});
+    for (uint64_t row_id = 0; row_id < 8; ++row_id)
+      statements.push_back({"INSERT INTO drafts VALUES ($1, $2)", {row_id, make_content(row_id, 1)}});
+    const uint64_t transaction_size = statements.size() * kValueSize;
+    statements.push_back({"DELETE FROM drafts"});
+    scenario.wait_until("a relocation", [&] { return get_copied_size() > 0; });
+    uint64_t client_redo_size = 0;
+    while (get_copied_size() < kOriginalSize / 3 && client_redo_size < kOriginalSize) {
+      scenario.commit_transaction(statements);
+      client_redo_size += transaction_size;
+    }
+    // The originals were half live, so each copied byte frees one byte. The copies retain the client's redo.
+    EXPECT_GT(client_redo_size, 0);
+    EXPECT_LT(client_redo_size, get_copied_size());
+  };
+  check_value_scenario(script, Mutation::kNone, "", [](ClusterSettings& settings) {
+    // The copies and the transactions share one stream.
+    settings.sites = {{"a", 1}, {"b", 1}, {"c", 1}};
+    // The rate requires that a batch runs without slices, as it does with the server's fixed limits.
+    settings.instance.writer.max_unsliced_work_count = WriterSettings().max_unsliced_work_count;
+    settings.instance.writer.max_undivided_size = WriterSettings().max_undivided_size;
+  });
+}
+
 TEST(ValuesTest, ALongReadKeepsADroppedTableUnlessTheDiskIsNearlyFull) {
   for (const bool is_space_low : {false, true}) {
     check_scenario(
@@ -277,13 +367,13 @@ TEST(ValuesMutationTest, ASiteThatDeletedValuesAfterTheCutIsSeeded) {
       [](ClusterSettings& settings) { settings.storage.max_retained_redo_size = 3 * kMebibyte; });
 }
 
-// The UPDATE waits for a reservation after it has appended its value.
+// The UPDATE waits for a row lock after it has appended its value.
 void run_delayed_update(ValueScenario& scenario) {
   scenario.fill_table("documents");
-  // Each further row renews the reservation. The overwritten values fill segments and advance the
+  // Each further row renews the lock. The overwritten values fill segments and advance the
   // clock.
   uint64_t row_id = 1;
-  const auto hold_reservation = [&](Duration duration) {
+  const auto hold_row_lock = [&](Duration duration) {
     const Scheduler& scheduler = scenario.environment.get_scheduler();
     for (const Duration end = scheduler.get_time() + duration; scheduler.get_time() < end; ++row_id) {
       scenario.start_transaction(
@@ -293,11 +383,11 @@ void run_delayed_update(ValueScenario& scenario) {
       scenario.run_for(10ms);
     }
   };
-  hold_reservation(400ms);
+  hold_row_lock(400ms);
   const SqlTransaction update{{{"UPDATE documents SET content = $1 WHERE id = 1", {make_content(1, 1)}}},
                               UINT32_MAX - 1};
   auto result = scenario.start_transaction(update);
-  hold_reservation(800ms);
+  hold_row_lock(800ms);
   EXPECT_FALSE(result->has_value());
   scenario.wait_until("the UPDATE", [&] { return result->has_value(); });
   // The writer must resume an unsliced program. It returns a sliced one, which its session then repeats.

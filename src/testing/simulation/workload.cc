@@ -28,7 +28,7 @@ Workload::Workload(Environment& environment, SimulatedCluster& cluster, History&
       large_message_percent_(scheduler_.draw_element({0, 0, 10, 80})),
       scratch_percent_(scheduler_.draw_element({0, 3, 20})),
       revision_percent_(scheduler_.draw_element({0, 5, 30})),
-      preview_percent_(scheduler_.draw_element({0, 0, 5, 30})),
+      locking_read_percent_(scheduler_.draw_element({0, 0, 5, 30})),
       long_read_percent_(scheduler_.draw_element({0, 0, 1, 10})),
       max_idle_time_(scheduler_.draw_element({20ms, 100ms, 300ms, 300ms, 3000ms})) {
   for (size_t index = 0; index < clients_.size(); ++index) clients_[index].index = index;
@@ -47,7 +47,7 @@ void Workload::start_burst(Duration duration) {
 }
 
 void Workload::submit_program(const Host& host, Program program,
-                              std::function<void(const CommitAttempt&)> callback) {
+                              std::function<void(const CommitAttempt&)> callback, bool tries_cache) {
   SimulatedCluster::Node& node = cluster_.get_node(host);
   program.attempt_index = history_.attempts.size();
   program.acknowledged_versions = {account_versions_[program.payment.source],
@@ -55,8 +55,9 @@ void Workload::submit_program(const Host& host, Program program,
   CommitAttempt& attempt =
       history_.attempts.emplace_back(CommitAttempt{host, program, scheduler_.get_time()});
   attempt.process = node.process;
-  const auto record_result = [this, &node, &attempt,
-                              callback = std::move(callback)](const CommitResult& result) {
+  const auto record_result = [this, &node, &attempt, callback = std::move(callback)](
+                                 const CommitResult& result,
+                                 const std::optional<SqlResult>& cached_result = {}) {
     attempt.end_time = scheduler_.get_time();
     attempt.outcome = result.outcome;
     attempt.epoch_index = cluster_.get_epoch_tracker().get_written_epoch_index(node.host.site);
@@ -64,7 +65,7 @@ void Workload::submit_program(const Host& host, Program program,
     const bool has_output = result.outcome <= CommitOutcome::kRolledBack;
     if (has_output) {
       protection_checker_.check_revealed_scn(node.host, result.scn);
-      const SqlResult sql_result = decode_sql_output(result.output);
+      const SqlResult sql_result = cached_result ? *cached_result : decode_sql_output(result.output);
       if (sql_result.is_queued) {
         attempt.outcome = CommitOutcome::kUnavailable;
       } else {
@@ -81,24 +82,34 @@ void Workload::submit_program(const Host& host, Program program,
                   result.scn, has_output ? attempt.output.error : result.output);
     callback(attempt);
   };
-  node.session_loop->post_task([&node, program, record_result] {
-    const bool is_short_read = program.kind == Program::Kind::kAudit && program.attempt_index % 2 == 0;
-    const auto send_request = [instance = node.instance.get(), loop = node.session_loop, is_short_read](
+  const auto submit_to_writer = [&node, program, record_result] {
+    const bool is_point_lookup = program.kind == Program::Kind::kAudit && program.attempt_index % 2 == 0;
+    const auto send_request = [instance = node.instance.get(), loop = node.session_loop, is_point_lookup](
                                   CommitRequest request, CommitCallback handle_result) {
-      request.placement.is_short_read |= is_short_read;
+      request.placement.is_point_lookup |= is_point_lookup;
       loop->post_task([instance, request = std::move(request), handle_result = std::move(handle_result)] {
         instance->submit_commit(request,
                                 [instance, request = request, handle_result](CommitResult result) mutable {
-                                  if (result.output != kShortReadLimitReason)
+                                  if (result.output != kPointLookupLimitReason)
                                     return handle_result(std::move(result));
                                   // Every read is checked, also with a small max_unsliced_work_count.
-                                  request.placement.is_short_read = false;
+                                  request.placement.is_point_lookup = false;
                                   instance->submit_commit(request, handle_result);
                                 });
       });
     };
     node.submitter(make_transaction(program), node.session_loop->get_wall_time(), send_request,
                    record_result);
+  };
+  if (!tries_cache) return node.session_loop->post_task(submit_to_writer);
+  const auto finish_cached_lookup = [=, this, &node](const std::optional<SqlResult>& result) {
+    if (!result) return node.session_loop->post_task(submit_to_writer);
+    ++cached_lookup_count_;
+    record_result({CommitOutcome::kRolledBack}, result);
+  };
+  node.session_loop->post_task([=, &node] {
+    start_cached_lookup(*node.instance, node.reader, make_transaction(program).statements,
+                        finish_cached_lookup);
   });
 }
 
@@ -248,25 +259,38 @@ void Workload::start_write(Client& client) {
     retried_payments_.insert(program.payment.id);
   } else {
     client.unresolved_payment = program = draw_payment(client.index);
-    if (scheduler_.draw_percent(preview_percent_)) program.kind = Kind::kReserveAccounts;
+    if (scheduler_.draw_percent(locking_read_percent_)) program.kind = Kind::kLockAccounts;
   }
   submit_write(client, client.step, *host, program);
 }
 
 void Workload::submit_write(Client& client, uint64_t step, const Host& host, const Program& program) {
-  submit_program(host, program, [this, &client, step](const CommitAttempt& attempt) {
+  const auto continue_client = [this, &client, step](const CommitAttempt& attempt) {
     Program answered = attempt.program;
-    if (answered.kind == Program::Kind::kReserveAccounts && is_running_) {
+    if (answered.kind == Program::Kind::kLockAccounts && is_running_) {
       answered.kind = Program::Kind::kPay;
       answered.argument = answered.attempt_index;
       return submit_write(client, step, attempt.host, answered);
     }
+    if (answered.kind == Program::Kind::kLockAccounts) release_row_locks(attempt);
     if (answered.kind == Program::Kind::kPay && attempt.outcome <= CommitOutcome::kRolledBack) {
       if (client.unresolved_payment && client.unresolved_payment->payment == answered.payment)
         client.unresolved_payment.reset();
       if (!retried_payments_.contains(answered.payment.id)) revisable_payments_.push_back(answered);
     }
     finish_step(client, step);
+  };
+  submit_program(host, program, continue_client, program.kind == Program::Kind::kLookUp && step % 4 != 0);
+}
+
+void Workload::release_row_locks(const CommitAttempt& locking_read) {
+  SimulatedCluster::Node& node = cluster_.get_node(locking_read.host);
+  node.session_loop->post_task([&node, owner_id = make_transaction(locking_read.program).owner_id] {
+    const auto send_request = [instance = node.instance.get(), loop = node.session_loop](
+                                  const CommitRequest& request, const CommitCallback& /*callback*/) {
+      loop->post_task([instance, request] { instance->submit_commit(request, [](const CommitResult&) {}); });
+    };
+    node.submitter({.owner_id = owner_id, .needs_coordinator = true}, {}, send_request, {});
   });
 }
 

@@ -21,7 +21,10 @@ class Workload {
   void start_burst(Duration duration);
 
   // `callback` runs when the answer has been recorded, and never if the process ends first.
-  void submit_program(const Host& host, Program program, std::function<void(const CommitAttempt&)> callback);
+  // With `tries_cache`, a lookup goes to a writer only if the instance's cached pages cannot answer it.
+  void submit_program(const Host& host, Program program, std::function<void(const CommitAttempt&)> callback,
+                      bool tries_cache = false);
+  [[nodiscard]] uint64_t get_cached_lookup_count() const { return cached_lookup_count_; }
   // `callback` gets nullptr after an error. `host` is running. The snapshot stays open for `idle_time` before
   // the first statement.
   void submit_query(const Host& host, Query query, std::function<void(const CompletedRead*)> callback,
@@ -47,6 +50,7 @@ class Workload {
   void run_step(Client& client);
   void start_write(Client& client);
   void submit_write(Client& client, uint64_t step, const Host& host, const Program& program);
+  void release_row_locks(const CommitAttempt& locking_read);
   void start_read(Client& client);
   std::optional<Host> draw_host(uint64_t client_index, bool is_for_write);
   uint32_t draw_account(uint64_t client_index);
@@ -68,10 +72,11 @@ class Workload {
   uint64_t large_message_percent_;
   uint64_t scratch_percent_;
   uint64_t revision_percent_;
-  uint64_t preview_percent_;
+  uint64_t locking_read_percent_;
   uint64_t long_read_percent_;
   Duration max_idle_time_;  // Between two operations of a client, outside bursts.
   bool is_running_ = false;
+  uint64_t cached_lookup_count_ = 0;
   Duration burst_end_time_{};
   std::vector<Payment> payments_;
   std::map<uint32_t, uint64_t> account_versions_;  // That the last acknowledged payment returned.

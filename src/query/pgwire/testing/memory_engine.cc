@@ -32,6 +32,11 @@ void MemoryEngine::answer_suspended_programs() {
   }
 }
 
+void MemoryEngine::release_all_locks() {
+  const std::lock_guard lock(mutex_);
+  executor_->release_all_locks();
+}
+
 void MemoryEngine::run_submission(Submission submission) {
   uint64_t wait_id = 0;
   CommitResult result = run_program(submission, wait_id);
@@ -69,7 +74,7 @@ void MemoryEngine::open_snapshot(std::function<void(Result<CommitPoint>)> callba
   const std::lock_guard lock(mutex_);
   ++counters_.snapshot_count;
   CommitPoint snapshot = *get_commit_point();
-  snapshot.scn.value -= behavior_.snapshot_scn_lag;
+  snapshot.scn = std::max(Scn{scn_.value - behavior_.snapshot_scn_lag}, locking_scn_);
   callback(snapshot);
 }
 
@@ -117,6 +122,10 @@ CommitResult MemoryEngine::run_program(const Submission& submission, uint64_t& w
   struct RolledBack {};
   if (behavior_.commit_outcome != CommitOutcome::kCommitted)
     return {behavior_.commit_outcome, {}, "injected"};
+  const ProgramKind kind = decode_program(submission.program.get_span()).value().header.lock_request.kind;
+  if (kind == ProgramKind::kLockRows) locking_scn_ = scn_;
+  if (behavior_.refuses_change_steps && kind == ProgramKind::kChangeStep)
+    return {CommitOutcome::kUnavailable, {}, "injected"};
   if (behavior_.conflict_delay) {
     std::this_thread::sleep_for(*behavior_.conflict_delay);
     return {CommitOutcome::kRolledBack,
@@ -144,13 +153,15 @@ CommitResult MemoryEngine::run_program(const Submission& submission, uint64_t& w
     const PageId page_id = take_page_change(changes).header.page_id;
     page_versions_[page_id][scn_] = pages_.get_committed_page(page_id);
   }
+  if (behavior_.hides_commits) return {CommitOutcome::kUnknown, {}, "injected"};
   return {CommitOutcome::kCommitted, scn_, output};
 }
 
 std::optional<CommitPoint> MemoryEngine::get_commit_point() const {
   const std::lock_guard lock(mutex_);
   return CommitPoint{
-      scn_, std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now() - behavior_.lag)};
+      {scn_.value - behavior_.commit_point_lag},
+      std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now() - behavior_.lag)};
 }
 
 void MemoryEngine::wait_for_commit_point(Scn minimum_scn, Duration /*timeout*/,
@@ -161,8 +172,24 @@ void MemoryEngine::wait_for_commit_point(Scn minimum_scn, Duration /*timeout*/,
   callback(commit_point);
 }
 
-SnapshotPagePointer MemoryEngine::find_cached_page(PageId /*page_id*/, const CommitPoint& /*snapshot*/) {
-  return nullptr;
+SnapshotPagePointer MemoryEngine::get_page_version(PageId page_id, Scn scn) {
+  const auto& versions = page_versions_[page_id];
+  const auto later = versions.upper_bound(scn);
+  return later == versions.begin() ? std::make_shared<SnapshotPage>() : std::prev(later)->second;
+}
+
+SnapshotPagePointer MemoryEngine::find_cached_page(PageId page_id, const CommitPoint& snapshot) {
+  const std::lock_guard lock(mutex_);
+  return behavior_.has_cached_pages ? get_page_version(page_id, snapshot.scn) : nullptr;
+}
+
+void MemoryEngine::validate_pages(const CommitPoint& commit_point, std::span<const PageId> page_ids,
+                                  std::function<void(bool)> callback) {
+  const std::lock_guard lock(mutex_);
+  if (behavior_.holds_validations) return;
+  callback(std::ranges::all_of(page_ids, [&](PageId page_id) {
+    return get_page_version(page_id, scn_)->page.header.scn <= commit_point.scn;
+  }));
 }
 
 void MemoryEngine::fetch_pages(std::vector<PageId> page_ids, const CommitPoint& snapshot,
@@ -170,11 +197,8 @@ void MemoryEngine::fetch_pages(std::vector<PageId> page_ids, const CommitPoint& 
   const std::lock_guard lock(mutex_);
   if (behavior_.fetch_error) return callback(make_error(*behavior_.fetch_error, "injected"));
   std::vector<SnapshotPagePointer> pages;
-  for (const PageId page_id : page_ids) {
-    const auto& versions = page_versions_[page_id];
-    const auto later = versions.upper_bound(snapshot.scn);
-    pages.push_back(later == versions.begin() ? std::make_shared<SnapshotPage>() : std::prev(later)->second);
-  }
+  pages.reserve(page_ids.size());
+  for (const PageId page_id : page_ids) pages.push_back(get_page_version(page_id, snapshot.scn));
   callback(std::move(pages));
 }
 

@@ -17,13 +17,19 @@ class MemoryEngine final : public Engine, SnapshotSource {
     Access access{.mode = AccessMode::kReadWrite, .stream_count = 4};
     // Any other outcome than kCommitted is reported without running the program.
     CommitOutcome commit_outcome = CommitOutcome::kCommitted;
+    bool refuses_change_steps = false;  // Programs of ProgramKind::kChangeStep get kUnavailable.
+    bool hides_commits = false;         // A program that has committed gets kUnknown.
     bool holds_commits = false;         // Programs wait until this is cleared.
     bool ignores_cancellation = false;  // As a writer does once the record exists.
     std::optional<ErrorCode> confirmation_error;
     std::optional<ErrorCode> fetch_error;
     Duration lag{};
     bool is_commit_point_behind = false;
-    // A snapshot lacks this many of the newest commits, as if they had followed its opening.
+    bool has_cached_pages = false;
+    uint64_t commit_point_lag = 0;   // In commits. It does not affect snapshots.
+    bool holds_validations = false;  // validate_pages never answers.
+    // A snapshot lacks this many of the newest commits, as if they had followed its opening. That cannot
+    // hold for those before the last ProgramKind::kLockRows, whose rows no longer change.
     uint64_t snapshot_scn_lag = 0;
     // If set, every program ends with ProgramStatus::kConflict after this delay.
     std::optional<Duration> conflict_delay;
@@ -38,16 +44,20 @@ class MemoryEngine final : public Engine, SnapshotSource {
   MemoryEngine();
 
   void set_behavior(const Behavior& behavior);
-  // Reservations expire only through this.
+  // Reservations and the locks of idle sessions expire only through this.
   void advance_time(Duration duration);
-  // Ends all waits for reservations, as the writer does after a timeout.
+  // Ends all waits for locks, as the writer does after a timeout.
   void answer_suspended_programs();
+  // As the writer does at a membership change.
+  void release_all_locks();
   [[nodiscard]] Counters get_counters() const;
 
   [[nodiscard]] Access get_access() const override;
   [[nodiscard]] SnapshotSource& get_snapshot_source() override { return *this; }
   void open_snapshot(std::function<void(Result<CommitPoint>)> callback) override;
   [[nodiscard]] bool is_commit_point_behind() const override;
+  void validate_pages(const CommitPoint& commit_point, std::span<const PageId> page_ids,
+                      std::function<void(bool)> callback) override;
   void confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
                     std::function<void(Result<>)> callback) override;
   void submit_commit(CommitRequest request, CommitCallback callback) override;
@@ -74,6 +84,7 @@ class MemoryEngine final : public Engine, SnapshotSource {
   void fetch_values(std::vector<ValueReference> references, const CommitPoint& snapshot,
                     std::function<void(Result<std::vector<SharedBytes>>)> callback) override;
 
+  [[nodiscard]] SnapshotPagePointer get_page_version(PageId page_id, Scn scn);
   void run_submission(Submission submission);
   void resume_programs();
   // Makes a stop request end the held and suspended programs that have `cancellation`.
@@ -86,6 +97,7 @@ class MemoryEngine final : public Engine, SnapshotSource {
   std::unique_ptr<ProgramExecutor> executor_ = make_sql_program_executor();
   MemoryPages pages_{{.has_outdated_hints = true, .missing_probability = 0.2}};
   Scn scn_{1};
+  Scn locking_scn_;
   absl::flat_hash_map<PageId, absl::btree_map<Scn, SnapshotPagePointer>> page_versions_;
   std::vector<Submission> held_commits_;
   absl::flat_hash_map<uint64_t, SuspendedProgram> suspended_programs_;

@@ -23,6 +23,7 @@ class MemoryPages final : public PageAccess, public ValueAccess, public ChangeRe
     uint64_t random_seed = 1;
     bool is_sliced = false;
     std::optional<PageId> skipped_page_id;
+    size_t max_plain_leaf_count = SIZE_MAX;
   };
 
   explicit MemoryPages(const Settings& settings) : settings_(settings), random_(settings.random_seed) {}
@@ -56,6 +57,7 @@ class MemoryPages final : public PageAccess, public ValueAccess, public ChangeRe
     return !missing_pages_.empty() || !missing_values_.empty();
   }
   [[nodiscard]] bool is_sliced() const override { return settings_.is_sliced; }
+  [[nodiscard]] size_t get_max_plain_leaf_count() const override { return settings_.max_plain_leaf_count; }
   [[nodiscard]] bool is_new_page(PageId page_id) const override;
   [[nodiscard]] bool should_skip_optional_page(PageId page_id) override {
     return page_id == settings_.skipped_page_id;

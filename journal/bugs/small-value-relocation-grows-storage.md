@@ -1,0 +1,20 @@
+# Under a write load, relocating small values increased the stored size
+
+**Found by** the tester of recent fixes, a model.
+
+**Symptom.** Half of 200 MiB of 300-byte values were deleted while clients wrote 3 to 10 MB/s of other redo. On a busy machine, the stored size rose from 224 to 544 MiB. Its bound is 214 MiB.
+
+**Cause.** The plan estimates the density of the copies from `relocation_rate`. Above 3 GiB of free space, a scan moved only 64 rows per round trip, which is 19 KB of these values instead of 256 KiB.
+So it copied half-live segments into segments that were 15 to 30% live.
+
+**Fix.** A scan commits as many concurrent batches of small values as fit in 256 KiB, up to 16. The same load now settles at 192 MiB.
+Planning with the lower rate was not tried: it would only skip the relocation, and leave the size above the bound.
+
+**Test.** `RelocationOfSmallValuesAmongOtherRedoFreesSpace`. Without the fix, the client writes twice as many bytes as the scan copies.
+
+**Cost.** A relocation of small values has up to 1,024 rows in flight instead of 64, within the same rate limit.
+The plan still assumes `relocation_rate`, which a scan cannot reach with a round trip above 8 ms. That is an [open lead](../open-leads.md).
+
+**A wrong premise of the test.** It failed at seed 10, and at seed 3 once retention holds had shifted the schedule. Holds, the scan's pauses and the batch count
+(4, 16 and 32 all failed) were wrong guesses. The simulator draws writer limits of 0 to 2,048 units of work, so the batches ran in slices;
+a server always has 8,192. The test now uses the server's limits, with the same workload and assertion. Twelve seeds pass, 10 and 12 among them, and 3 of 3 fail without the fix.

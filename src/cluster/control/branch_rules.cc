@@ -1,0 +1,53 @@
+#include "cluster/control/branch_rules.h"
+
+namespace redoguard {
+namespace {
+
+void assign_site_slots(BranchRecord& branch, const std::vector<SiteTopology>& sites) {
+  const auto assigned_count = std::ssize(branch.site_slots);
+  for (const SiteTopology& site : sites) {
+    if (std::ranges::count(branch.site_slots, site.name) == 0) branch.site_slots.push_back(site.name);
+  }
+  std::sort(branch.site_slots.begin() + assigned_count, branch.site_slots.end());
+}
+
+}  // namespace
+
+HistoryBranch get_history_branch(const ClusterRecord& record) {
+  return {static_cast<uint32_t>(record.configuration.database_id.value), record.branch.generation,
+          record.branch.path};
+}
+
+void begin_branch(BranchRecord& branch, const std::vector<SiteTopology>& sites, const std::string& site) {
+  assign_site_slots(branch, sites);
+  const uint64_t slot = std::ranges::find(branch.site_slots, site) - branch.site_slots.begin() + 1;
+  if (branch.child_generation != 0) {
+    branch.generation = std::exchange(branch.child_generation, 0);
+    branch.path = 0;
+  }
+  const bool fits =
+      slot < HistoryBranch::kSlotMask && branch.path >> (64 - HistoryBranch::kSlotBitCount) == 0;
+  branch.path = fits ? branch.path << HistoryBranch::kSlotBitCount | slot : HistoryBranch::kOverflowPath;
+  // Only the children of one branch must agree on the slots, so removed sites free theirs here.
+  branch.site_slots.clear();
+  assign_site_slots(branch, sites);
+}
+
+void update_branch(BranchRecord& branch, const std::vector<SiteTopology>& sites, bool is_written_to_store) {
+  assign_site_slots(branch, sites);
+  if (is_written_to_store && branch.child_generation == 0) branch.child_generation = ++branch.last_generation;
+}
+
+bool needs_branch_update(const ClusterRecord& record, const std::vector<SiteTopology>& sites) {
+  BranchRecord updated = record.branch;
+  update_branch(updated, sites, !record.is_detached);
+  return updated != record.branch;
+}
+
+void supersede_branch(BranchRecord& branch, const BranchRecord& fork) {
+  branch.last_generation = std::max(branch.last_generation, fork.last_generation);
+  // The fork may be a child of this branch, whose site could otherwise get the same value again.
+  if (fork.generation != branch.generation || fork.path != branch.path) branch.child_generation = 0;
+}
+
+}  // namespace redoguard

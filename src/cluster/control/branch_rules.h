@@ -1,0 +1,22 @@
+#pragma once
+
+// Gives each promotion that may lose commits a HistoryBranch that no other one has, without communication:
+//
+// - A branch gets a number for its children through the store, which issues no number twice. The children
+//   have that generation, and differ in the slots of their sites.
+// - Until then, a child extends the path of its parent by the slot of its site.
+
+#include "cluster/control/cluster_record.h"
+
+namespace redoguard {
+
+[[nodiscard]] HistoryBranch get_history_branch(const ClusterRecord& record);
+// Called for the record that begins the epoch of a promotion of `site` that is not lossless.
+void begin_branch(BranchRecord& branch, const std::vector<SiteTopology>& sites, const std::string& site);
+// Called for each new record. `is_written_to_store` means that it exists only if the store accepts it.
+void update_branch(BranchRecord& branch, const std::vector<SiteTopology>& sites, bool is_written_to_store);
+// Whether update_branch would change `record`.
+[[nodiscard]] bool needs_branch_update(const ClusterRecord& record, const std::vector<SiteTopology>& sites);
+void supersede_branch(BranchRecord& branch, const BranchRecord& fork);
+
+}  // namespace redoguard

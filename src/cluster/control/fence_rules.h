@@ -1,0 +1,27 @@
+#pragma once
+
+// How a promotion ends the write grants of a live term. The primary and its standby commit without the store,
+// so a pending promotion in the store does not stop them.
+
+#include "cluster/control/site_status.h"
+
+namespace redoguard {
+
+enum class FenceMethod : uint8_t {
+  kStandby,  // Its storage is closed, and reports when its grants end.
+  kPrimary,  // Its storage holds the promotion, so its instances learn of it with their next membership
+             // lease.
+  // No further grant or membership lease of the term is issued: a site has passed a later barrier, or the
+  // operator has stated that one of the two storage services is off.
+  kEnded,
+  kIsolationTimeout,
+};
+
+// `record` has the pending promotion, and `term` is a live term with a standby. The error tells the operator
+// what is missing.
+[[nodiscard]] Result<FenceMethod> select_fence_method(const ClusterRecord& record, const ProtectionTerm& term,
+                                                      const SiteStatuses& statuses);
+// Whether every live term with a standby has a method.
+[[nodiscard]] Result<> check_fence_possible(const ClusterRecord& record, const SiteStatuses& statuses);
+
+}  // namespace redoguard

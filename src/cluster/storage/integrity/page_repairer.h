@@ -1,0 +1,50 @@
+#pragma once
+
+#include "cluster/storage/site_store.h"
+
+namespace redoguard::storage {
+
+// Replaces corrupt pages with those of other sites, on the main loop. The README has the rules.
+class PageRepairer {
+ public:
+  // `control_queue` runs the tasks of `store`.
+  PageRepairer(SiteStore& store, PageService& pages, Membership& membership, SerialQueue& control_queue);
+
+  // From now on, a read of a corrupt page waits for its exact version from another site.
+  void start_repairs();
+  // Starts a repair of the pages that reads could not restore, if one is due. Call it periodically.
+  void continue_repairs();
+
+ private:
+  struct VersionSearch {
+    std::vector<PageVersion> versions;  // Ascending.
+    PageBatch pages;
+    size_t pending_site_count = 0;
+    std::function<void(PageBatch)> callback;  // Empty once it has run.
+  };
+
+  template <typename Request>
+  Future<Result<typename Request::Response>> send_request(const Address& address, const Request& request);
+  // Empty unless `site` answers, and both sites are open in one history.
+  Task<std::optional<StorageStatus>> fetch_source_status(const std::string& site);
+  Task<> fetch_stored_versions(std::string site, std::shared_ptr<VersionSearch> search);
+  // The pages of `minimum_versions` as of `scn` from the applier of `site`, except for those that it lacks.
+  Task<PageBatch> fetch_pages_as_of(const std::string& site, const std::vector<PageVersion>& minimum_versions,
+                                    Scn scn);
+  Task<> run_repair();
+  // `record` and `scn` are those for which `pages` were fetched.
+  Task<> replace_pages(PageBatch pages, SiteRecord record, Scn scn);
+
+  SiteStore& store_;
+  const RedoContext& context_;
+  PageService& pages_;
+  Membership& membership_;
+  SerialQueue& control_queue_;
+  std::map<Address, RpcClient> clients_;
+  bool is_repairing_ = false;
+  TimePoint next_repair_time_;
+  TimePoint next_replacement_time_;
+  TaskScope tasks_;
+};
+
+}  // namespace redoguard::storage

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "cluster/storage/redo/segment_store.h"
+
+namespace redoguard::storage {
+
+// What all streams of a site share.
+struct RedoContext {
+  const StorageSettings& settings;
+  EventLoop& loop;
+  EventLoop& checksum_loop;
+  DiskClient& disk;
+  SegmentStore& segments;
+  const SiteView& view;
+  std::function<void()> on_acceptance;                   // A stream has frames to write.
+  std::function<void(bool has_records)> on_tail_change;  // A stream has more durable frames.
+  bool are_appends_suspended = false;                    // The role or epoch is changing.
+
+  // Evaluates `function`, which verifies `size` bytes. A large range would delay appends and lease renewals,
+  // so it is verified on checksum_loop.
+  template <typename Function>
+  auto run_checksum_function(size_t size, Function function) const {
+    if (size > kMebibyte) return call_on_loop(loop, checksum_loop, function);
+    Future<decltype(function())> future;
+    future.set_value(function());
+    return future;
+  }
+};
+
+}  // namespace redoguard::storage

@@ -1,0 +1,155 @@
+#include "commands/changes/change_decoder.h"
+
+#include "commands/changes/transaction_assembler.h"
+
+namespace redoguard {
+namespace {
+
+constexpr uint64_t kMaxBufferedSize = 8 * kMebibyte;
+
+Result<std::vector<RowChange>> list_row_changes(ByteSpan record, std::optional<uint64_t> tree_stamp = {}) {
+  if (lacks_parts(record)) return std::vector<RowChange>();
+  return decode_row_changes(take_record(record), tree_stamp);
+}
+
+// Sets `row` and `old_row` of `decoded`, or neither.
+void decode_rows(const sql::RowDecoder& decoder, const sql::ValueReader& read_value,
+                 const sql::ValueReader& read_old_value, DecodedChange& decoded) {
+  const RowChange& change = decoded.encoded;
+  Result<sql::DecodedRow> row = decoder.decode_row(change, read_value);
+  if (!row) return;
+  if (change.old_value) {
+    const RowChange old_version{change.operation, change.tree_stamp, change.key, change.old_value};
+    Result<sql::DecodedRow> old_row = decoder.decode_row(old_version, read_old_value, !row->key.empty());
+    if (!old_row) return;
+    decoded.old_row = std::move(*old_row);
+  }
+  decoded.row = std::move(*row);
+}
+
+}  // namespace
+
+ReadAction select_committed(const MergedRecord& /*record*/, RecordState state) {
+  if (state == RecordState::kUnprotected) return ReadAction::kStop;
+  return state == RecordState::kCommitted ? ReadAction::kDecode : ReadAction::kSkip;
+}
+
+std::vector<StreamExtent> select_ranges(const StorageStatus& status, Scn scn) {
+  std::vector<StreamExtent> ranges = status.streams;
+  for (StreamIndex stream = 0; stream < ranges.size() && scn >= status.checkpoint.scn; ++stream) {
+    ranges[stream].start = status.checkpoint.starts[stream];
+  }
+  return ranges;
+}
+
+Result<> ChangeDecoder::read_transactions(Scn after_scn, TransactionSink& sink,
+                                          const TransactionFilter& filter,
+                                          const DamageVisitor& damage_visitor) {
+  const auto visit_transaction = [&](const MergedRecord& record) -> Result<bool> {
+    const RecordState state = boundary_.classify_record(record, source_.status);
+    const ReadAction action = record.scn > after_scn ? filter(record, state) : ReadAction::kSkip;
+    if (action == ReadAction::kStop) return false;
+    Result<> outcome =
+        action == ReadAction::kSkip ? skip_transaction(record, state) : buffer_transaction(record, state);
+    if (outcome && buffered_size_ >= kMaxBufferedSize) outcome = flush_transactions(sink);
+    return outcome.map([&] { return sink.is_open(); });
+  };
+  TransactionAssembler assembler(source_);
+  const auto visit_record = [&](const MergedRecord& record) -> Result<bool> {
+    if (!assembler.add_record(record) || (record.scn <= after_scn && !is_schema_change(record.bytes)))
+      return true;
+    return assembler.assemble_record(record).and_then(visit_transaction);
+  };
+  const Result<> result =
+      read_merged_redo(source_, select_ranges(source_.status, after_scn), visit_record, damage_visitor);
+  const Result<> flush_result = flush_transactions(sink);
+  return result ? flush_result : result;
+}
+
+Result<> ChangeDecoder::skip_transaction(const MergedRecord& record, RecordState state) {
+  return list_row_changes(record.bytes, kCatalogTree.stamp)
+      .and_then([&](const std::vector<RowChange>& changes) {
+        return definitions_.add_transaction(changes, record.frame->epoch, state == RecordState::kCommitted);
+      });
+}
+
+Result<> ChangeDecoder::buffer_transaction(const MergedRecord& record, RecordState state) {
+  const bool is_committed = state == RecordState::kCommitted;
+  BufferedTransaction& transaction = transactions_.emplace_back();
+  transaction.header = {record.scn, record.frame->epoch,      record.stream, record.frame->time,
+                        state,      lacks_parts(record.bytes)};
+  transaction.record = record.bytes;
+  if (ByteSpan bytes = record.bytes; !transaction.header.are_changes_recycled)
+    transaction.header.user_name = find_user_name(take_record(bytes));
+  Result<> outcome = list_row_changes(transaction.record).and_then([&](std::vector<RowChange> changes) {
+    transaction.changes = std::move(changes);
+    return definitions_.add_transaction(transaction.changes, record.frame->epoch, is_committed);
+  });
+  if (!outcome) {
+    transactions_.pop_back();
+    return outcome;
+  }
+  transaction.decoder = definitions_.get_decoder(is_committed);
+  buffered_size_ += transaction.record.size();
+  return {};
+}
+
+// A void record may reference a value that the site never received. A later epoch has other bytes there.
+bool ChangeDecoder::is_after_cut(const ValueReference& reference, Epoch epoch) const {
+  const EpochCut* cut = source_.status.view.record.configuration.find_cut(epoch);
+  const auto& [stream, offset] = reference.position;
+  return cut != nullptr && stream < cut->ends.size() &&
+         offset.value + reference.size > cut->ends[stream].offset.value;
+}
+
+DecodedChange ChangeDecoder::decode_change(const RowChange& change, const BufferedTransaction& transaction) {
+  const sql::RowDecoder& decoder = *transaction.decoder;
+  DecodedChange decoded{change, decoder.find_table_name(change.tree_stamp),
+                        decoder.find_index_name(change.tree_stamp)};
+  if (change.operation >= RowOperation::kCreateTree) return decoded;
+  const bool is_committed = transaction.header.state == RecordState::kCommitted;
+  const auto find_value = [&](const ValueReference& reference) {
+    return is_after_cut(reference, transaction.header.epoch) ? std::nullopt : values_.take_value(reference);
+  };
+  const auto read_value = [&](const ValueReference& reference) {
+    std::optional<Bytes> value = find_value(reference);
+    if (!value && is_committed) ++lost_value_count_;
+    return value;
+  };
+  decode_rows(decoder, read_value, find_value, decoded);
+  if (!decoded.row && is_committed) ++undecoded_row_count_;
+  return decoded;
+}
+
+Result<> ChangeDecoder::flush_transactions(TransactionSink& sink) try {
+  const std::deque<BufferedTransaction> transactions = std::exchange(transactions_, {});
+  buffered_size_ = 0;
+  for (const BufferedTransaction& transaction : transactions) {
+    const sql::ValueReader add_reference = [&](const ValueReference& reference) {
+      if (!is_after_cut(reference, transaction.header.epoch)) values_.add_reference(reference);
+      return std::nullopt;
+    };
+    for (const RowChange& change : transaction.changes) {
+      DecodedChange discarded{change};
+      decode_rows(*transaction.decoder, add_reference, add_reference, discarded);
+    }
+  }
+  for (const BufferedTransaction& transaction : transactions) {
+    sink.begin_transaction(transaction.header);
+    const std::map<size_t, DefinitionChange> definition_changes =
+        list_definition_changes(transaction.changes);
+    for (size_t index = 0; index < transaction.changes.size(); ++index) {
+      if (const RowChange& change = transaction.changes[index]; change.tree_stamp != kCatalogTree.stamp) {
+        sink.add_change(decode_change(change, transaction));
+      } else if (definition_changes.contains(index)) {
+        sink.add_definition_change(definition_changes.at(index));
+      }
+    }
+    sink.end_transaction();
+  }
+  return {};
+} catch (const TreeError& error) {
+  return make_error(error.get_code(), "cannot read the values of a transaction: {}", error.what());
+}
+
+}  // namespace redoguard

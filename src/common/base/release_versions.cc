@@ -1,0 +1,10 @@
+#include "common/base/cluster_version.h"
+
+namespace redoguard {
+
+VersionState& get_process_versions() {
+  static constinit VersionState state(/*oldest=*/6, /*newest=*/6);
+  return state;
+}
+
+}  // namespace redoguard

@@ -1,0 +1,1 @@
+redoguard_add_component(files DEPENDS redoguard_base)

@@ -1,0 +1,46 @@
+#pragma once
+
+// Requests to Service::kStorage of the synchronous standby, which grants write leases without the
+// configuration store. Nothing about a grant is written to disk.
+
+#include "common/protocol/cluster.h"
+#include "common/protocol/failure_timing.h"
+#include "common/runtime/rpc.h"
+
+namespace redoguard {
+
+// Counts from the time at which the request was sent.
+inline constexpr Duration kWriteGrantDuration = failure_timing::kMembershipLeaseDuration;
+// Neither a grant nor a membership lease outlasts this time on another clock.
+inline constexpr Duration kWriteGrantWaitTime = failure_timing::add_clock_margin(kWriteGrantDuration);
+
+// kConflict unless storage is the named process, and is open as the standby of `primary_site` in that term.
+struct RequestWriteGrant {
+  static constexpr uint16_t kType = 190;
+  using Response = EmptyResponse;
+  uint64_t grantor_start_id = 0;  // 0 only tests the link.
+  std::string primary_site;
+  uint64_t protection_term = 0;
+  uint64_t holder_id = 0;       // Random for each process.
+  uint64_t request_number = 0;  // Increases for one holder.
+};
+
+// The holder has stopped replying to clients, and ignores the grants up to `request_number`.
+struct ReleaseWriteGrant {
+  static constexpr uint16_t kType = 191;
+  uint64_t holder_id = 0;
+  uint64_t request_number = 0;
+};
+
+struct WriteGrantAge {
+  // Of the newest grant that is not released. The start of the process counts as one, because its predecessor
+  // may have granted until then.
+  Duration age{};
+};
+
+struct GetWriteGrantAge {
+  static constexpr uint16_t kType = 192;
+  using Response = WriteGrantAge;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "query/program/program.h"
+#include "query/program/row_lock_table.h"
+
+namespace redoguard {
+
+[[nodiscard]] RowLockTable::Request make_table_request(const LockRequest& request);
+
+// Collects the locks that one run needs. A locking read claims them, and a commit waits until they are free.
+class RowLockRecorder final : public sql::RowLockObserver {
+ public:
+  // A locking read that needs more throws StatementStopped.
+  static constexpr size_t kMaxLockingReadLockCount = 4096;
+
+  RowLockRecorder(const RowLockTable& lock_table, const LockRequest& request)
+      : lock_table_(lock_table), request_(request) {}
+
+  // `plan` must outlive the statement.
+  void start_statement(const sql::Plan& plan, uint64_t savepoint_number);
+  void record_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override;
+  void record_unique_key(const sql::Table& table, const TreeId& tree, ByteSpan key,
+                         sql::UniqueKeyAccess access) override;
+  void add_lock(const Lock& lock) { locks_.push_back(lock); }
+  [[nodiscard]] std::span<const Lock> get_locks() const { return locks_; }
+  // For a commit, whether another transaction holds a lock that it needs.
+  [[nodiscard]] bool has_conflict() const;
+  // Adds a table lock for the rows that get_locks omits, so that a waiting commit is not starved.
+  void add_escalated_locks() {
+    locks_.insert(locks_.end(), escalated_locks_.begin(), escalated_locks_.end());
+  }
+
+ private:
+  void add_row_lock(const sql::Table& table, LockKey key, sql::LockStrength strength);
+
+  const RowLockTable& lock_table_;
+  const LockRequest& request_;
+  absl::InlinedVector<Lock, 8> locks_;  // After RowLockTable::kMaxRowLockCount, only rows with a conflict.
+  std::vector<Lock> escalated_locks_;
+  // Of the current statement.
+  const sql::Plan* plan_ = nullptr;
+  uint64_t savepoint_number_ = 0;
+  std::optional<Lock> intention_;
+  uint64_t intention_tree_stamp_ = 0;
+};
+
+}  // namespace redoguard

@@ -1,0 +1,79 @@
+#include "query/program/statement_sequences.h"
+
+#include <algorithm>
+
+namespace redoguard {
+
+SequenceValues decode_sequence_values(ByteSpan bytes) {
+  SequenceValues values;
+  for (; bytes.size() >= sizeof(sql::SequenceRange); bytes.remove_prefix(sizeof(sql::SequenceRange))) {
+    if (const auto range = load_unaligned<sql::SequenceRange>(bytes.data()); range.count > 0)
+      values.push_back(range);
+  }
+  return values;
+}
+
+template <typename Supply>
+sql::SequenceRange StatementSequences::take_answer(uint64_t key, const Supply& supply_answer) {
+  // Concurrent sessions can divide the values of a statement into many ranges.
+  constexpr size_t kMaxRangeCount = size_t{1} << 21;
+  auto cursor = std::ranges::find(cursors_, key, &Cursor::key);
+  if (cursor == cursors_.end()) cursor = cursors_.insert(cursor, {key});
+  if (cursor->used_count == 0 || cursor->used_count == values_[cursor->range_index].count) {
+    size_t index =
+        has_remaining_values() ? cursor->range_index + (cursor->used_count == 0 ? 0 : 1) : values_.size();
+    while (index < values_.size() && values_[index].sequence_id != key) ++index;
+    if (index == values_.size()) {
+      if (supplier_ == nullptr) sql::throw_unsupported("a sequence function in this statement");
+      if (index == kMaxRangeCount) {
+        sql::throw_error(sql::sqlstate::kProgramLimitExceeded,
+                         "a statement can take at most {} ranges of sequence values", kMaxRangeCount);
+      }
+      const sql::SequenceRange answer = supply_answer();
+      ++value_count_;
+      if (cursor->used_count > 0 && values_[cursor->range_index].extend_range(answer)) {
+        index = cursor->range_index;
+      } else {
+        values_.push_back(answer);
+      }
+    }
+    if (index != cursor->range_index) *cursor = {key, index};
+  }
+  ++answer_count_;
+  sql::SequenceRange answer = values_[cursor->range_index];
+  answer.first_value = answer.get_value(cursor->used_count++);
+  return answer;
+}
+
+StatementSequences::StatementSequences(SequenceValues& values, sql::SequenceSource* supplier)
+    : values_(values), supplier_(supplier) {
+  for (const sql::SequenceRange& range : values) value_count_ += range.count;
+}
+
+int64_t StatementSequences::take_next_value(uint64_t sequence_id, ByteSpan sequence) {
+  return take_answer(sequence_id,
+                     [&] {
+                       return sql::SequenceRange{sequence_id,
+                                                 supplier_->take_next_value(sequence_id, sequence), 0, 1};
+                     })
+      .first_value;
+}
+
+// The identifier of a sequence is odd. The even keys stand for a current value, and for its presence.
+std::optional<int64_t> StatementSequences::find_current_value(uint64_t sequence_id) {
+  constexpr uint64_t kPresenceKey = 2;
+  const auto take_number = [&](uint64_t key, auto convert_value) {
+    return take_answer(key,
+                       [&] {
+                         return sql::SequenceRange{
+                             key, convert_value(supplier_->find_current_value(sequence_id)), 0, 1};
+                       })
+        .first_value;
+  };
+  if (take_number(kPresenceKey, [](std::optional<int64_t> value) { return value ? 1 : 0; }) == 0)
+    return std::nullopt;
+  return take_number(sequence_id & ~uint64_t{1},
+                     [](std::optional<int64_t> value) { return value.value_or(0); });
+}
+
+}  // namespace redoguard

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "query/program/program_builder.h"
+#include "query/session/session_context.h"
+
+namespace redoguard {
+
+// Runs the last statement of `builder`, a SELECT that is alone in its transaction, on the cached pages of the
+// newest commit point. Returns the output of a program with that statement, or nullopt if it must run
+// elsewhere. Throws 57014.
+[[nodiscard]] std::optional<Bytes> run_cached_lookup(SessionContext& context, const ProgramBuilder& builder,
+                                                     WallTime transaction_time);
+
+}  // namespace redoguard

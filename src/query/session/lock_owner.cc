@@ -1,0 +1,138 @@
+#include "query/session/lock_owner.h"
+
+#include <algorithm>
+
+#include "query/program/recording_page_access.h"
+#include "query/program/service_program.h"
+
+namespace redoguard {
+namespace {
+
+// A reservation lasts this many times as long as the previous attempt. A commit or rollback ends it earlier.
+constexpr int kDurationFactor = 4;
+constexpr Duration kMinReservationDuration = 100ms;
+// A client that keeps failing in spite of its reservations starts again as the youngest transaction.
+constexpr uint32_t kMaxConflictCount = 32;
+constexpr Duration kMaxRenewalInterval = RowLockTable::kRequestTimeout / 4;
+
+}  // namespace
+
+LockRequest LockOwner::make_request(ProgramKind kind, WallTime transaction_time) {
+  if (owner_id_ == 0) context_.activity.lock_owner_id = owner_id_ = context_.environment.random() | 1;
+  return {.kind = kind,
+          .needs_coordinator = may_have_entry_,
+          .has_locks = has_locks(),
+          .owner_id = owner_id_,
+          .priority = conflict_count_ > 0 ? first_attempt_time_ : transaction_time,
+          .reservation_duration = std::clamp(kDurationFactor * attempt_duration_, kMinReservationDuration,
+                                             kMaxReservationDuration),
+          // The session may be active for one interval after its last renewal.
+          .idle_timeout = context_.environment.settings.row_lock_idle_timeout + get_renewal_interval()};
+}
+
+Duration LockOwner::get_renewal_interval() const {
+  return std::min(context_.environment.settings.row_lock_idle_timeout / 10, kMaxRenewalInterval);
+}
+
+void LockOwner::start_renewals() {
+  renewal_time_ = TimePoint::clock::now();
+  if (!std::exchange(may_have_entry_, true)) context_.renew_locks = [this] { return renew_locks(); };
+}
+
+TimePoint LockOwner::renew_locks() {
+  if (!may_have_entry_) return kNoDeadline;
+  if (const TimePoint now = TimePoint::clock::now(); now >= renewal_time_ + get_renewal_interval()) {
+    renewal_time_ = now;
+    context_.environment.engine.submit_commit(build_lock_request(make_request(ProgramKind::kRenewLocks)),
+                                              [](const CommitResult&) {});
+  }
+  return renewal_time_ + get_renewal_interval();
+}
+
+void LockOwner::record_result(const LockRequest& request, const CommitResult& result) {
+  if (result.outcome == CommitOutcome::kCommitted) has_new_conflict_ = false;
+  if (!may_have_entry_ || !has_output(result)) return;
+  confirmation_time_ = TimePoint::clock::now();
+  has_lost_locks_ |= has_locks() && has_status(result, ProgramStatus::kLockLost);
+  if (request.kind == ProgramKind::kLockingRead && !first_read_time_) first_read_time_ = confirmation_time_;
+  if (request.kind == ProgramKind::kCommit && (has_status(result, ProgramStatus::kCompleted) || !has_locks()))
+    forget_entry();
+}
+
+bool LockOwner::forget_locks(uint64_t savepoint_number) {
+  if (!has_locks() || locks_.max_number < savepoint_number) return false;
+  locks_.max_number = savepoint_number - 1;
+  if (locks_.is_empty()) {
+    locks_ = {};
+    has_lost_locks_ = false;
+  }
+  return true;
+}
+
+void LockOwner::release_locks() {
+  if (may_have_entry_) {
+    // A commit without statements.
+    LockRequest request = make_request(ProgramKind::kCommit);
+    request.has_locks = false;
+    context_.environment.engine.submit_commit(build_lock_request(request), [](const CommitResult&) {});
+    forget_entry();
+  }
+  owner_id_ = 0;
+}
+
+void LockOwner::forget_entry() {
+  may_have_entry_ = has_lost_locks_ = false;
+  locks_ = {};
+  context_.renew_locks = nullptr;
+}
+
+bool LockOwner::needs_confirmation() const {
+  return has_locks() && !has_lost_locks_ &&
+         TimePoint::clock::now() >= confirmation_time_ + get_renewal_interval();
+}
+
+bool LockOwner::should_reserve_rows(const sql::Statement& statement) const {
+  return std::ranges::any_of(conflicting_statements_,
+                             [&](const auto& conflicting) { return conflicting->text == statement.text; });
+}
+
+std::span<const PageId> LockOwner::get_unreserved_leaves() const {
+  if (conflict_count_ < kConflictCountForLeafReservation || may_have_entry_) return {};
+  return conflicting_leaves_;
+}
+
+void LockOwner::record_conflict(WallTime transaction_time, TimePoint start_time,
+                                std::shared_ptr<const sql::Statement> statement,
+                                std::span<const PageId> leaves) {
+  if (conflict_count_ % kMaxConflictCount == 0) {
+    conflict_count_ = 0;
+    first_attempt_time_ = transaction_time;
+    conflicting_statements_.clear();
+    conflicting_leaves_.clear();
+  }
+  ++conflict_count_;
+  attempt_duration_ = TimePoint::clock::now() - start_time;
+  if (statement && !should_reserve_rows(*statement)) conflicting_statements_.push_back(std::move(statement));
+  for (const PageId leaf : leaves) {
+    if (conflicting_leaves_.size() < RecordingPageAccess::kMaxKeyCount &&
+        std::ranges::count(conflicting_leaves_, leaf) == 0) {
+      conflicting_leaves_.push_back(leaf);
+    }
+  }
+  has_new_conflict_ = true;
+}
+
+void LockOwner::end_transaction(bool is_explicit) {
+  release_locks();
+  if (first_read_time_) attempt_duration_ = TimePoint::clock::now() - *first_read_time_;
+  first_read_time_.reset();
+  // A driver's own statements between two attempts do not end the series.
+  if (!std::exchange(has_new_conflict_, false) && is_explicit) clear_conflicts();
+}
+
+void LockOwner::clear_conflicts() {
+  conflict_count_ = 0;
+  conflicting_statements_.clear();
+}
+
+}  // namespace redoguard

@@ -1,0 +1,99 @@
+#include "query/session/sequence_allocator.h"
+
+#include "query/program/service_program.h"
+#include "query/sql/types/record_codec.h"
+
+namespace redoguard {
+namespace {
+
+// A sequence that is used less often than this gets one value per reservation, so its values ascend across
+// all instances without gaps. A busier one gets about one reservation in this time.
+constexpr Duration kTargetBlockDuration = 250ms;
+constexpr uint64_t kMaxBlockValueCount = uint64_t{1} << 20;
+// Dropped sequences would otherwise remain forever.
+constexpr size_t kMaxSequenceBlockCount = 16'384;
+
+uint64_t choose_value_count(uint64_t previous_count, Duration previous_duration) {
+  const double factor = std::min(
+      4.0, std::chrono::duration<double>(kTargetBlockDuration) / std::max<Duration>(previous_duration, 1us));
+  return std::clamp<uint64_t>(static_cast<uint64_t>(static_cast<double>(previous_count) * factor), 1,
+                              kMaxBlockValueCount);
+}
+
+CommitResult make_role_change_result() {
+  return {CommitOutcome::kUnavailable, {}, "the role of the site is changing"};
+}
+
+}  // namespace
+
+std::optional<int64_t> SequenceAllocator::take_value(uint64_t sequence_id, ByteSpan sequence,
+                                                     uint64_t generation) {
+  const std::lock_guard lock(mutex_);
+  const auto found = blocks_.find(sequence_id);
+  if (found == blocks_.end() || !found->second.has_values(sequence, generation)) return std::nullopt;
+  return found->second.values.take_value();
+}
+
+void SequenceAllocator::return_value(uint64_t sequence_id, ByteSpan sequence, uint64_t generation,
+                                     int64_t value) {
+  const std::lock_guard lock(mutex_);
+  const auto found = blocks_.find(sequence_id);
+  if (found == blocks_.end()) return;
+  Block& block = found->second;
+  if (block.reserved_count == 0 || block.generation != generation || block.sequence != sequence ||
+      sql::SequenceRange{sequence_id, value, block.values.increment}.get_value(1) != block.values.first_value)
+    return;
+  block.values.first_value = value;
+  ++block.values.count;
+}
+
+bool SequenceAllocator::is_busy(uint64_t sequence_id, ByteSpan sequence) {
+  constexpr uint64_t kMinBusyValueCount = 16;
+  const std::lock_guard lock(mutex_);
+  const auto found = blocks_.find(sequence_id);
+  return found != blocks_.end() && found->second.sequence == sequence &&
+         (!found->second.waiters.empty() || found->second.reserved_count >= kMinBusyValueCount);
+}
+
+void SequenceAllocator::reserve_values(Engine& engine, uint64_t sequence_id, ByteSpan sequence,
+                                       uint64_t generation, std::function<void(CommitResult)> callback) {
+  const auto cache_size =
+      static_cast<uint64_t>(sql::decode_record<sql::SequenceDefinition>(sequence).cache_size);
+  const std::optional<HistoryBranch> branch = engine.get_access().branch;
+  if (!branch) return callback(make_role_change_result());
+  std::unique_lock lock(mutex_);
+  if (blocks_.size() >= kMaxSequenceBlockCount)
+    absl::erase_if(blocks_, [](const auto& entry) { return entry.second.waiters.empty(); });
+  Block& block = blocks_[sequence_id];
+  if (block.has_values(sequence, generation)) {
+    lock.unlock();
+    return callback({CommitOutcome::kCommitted});
+  }
+  block.waiters.push_back(std::move(callback));
+  if (block.waiters.size() > 1) return;
+  const TimePoint now = TimePoint::clock::now();
+  const uint64_t count =
+      std::max(cache_size, choose_value_count(block.reserved_count, now - block.reservation_time));
+  block = {Bytes(sequence), generation, {}, 0, now, std::move(block.waiters)};
+  lock.unlock();
+  engine.submit_commit(build_sequence_request({sequence, count, *branch}),
+                       [self = shared_from_this(), &engine, sequence_id, branch](const CommitResult& result) {
+                         // After a promotion, the request may have taken values that lost commits had used.
+                         const bool is_stale = result.outcome == CommitOutcome::kCommitted &&
+                                               engine.get_access().branch != branch;
+                         self->finish_reservation(sequence_id, is_stale ? make_role_change_result() : result);
+                       });
+}
+
+void SequenceAllocator::finish_reservation(uint64_t sequence_id, const CommitResult& result) {
+  std::unique_lock lock(mutex_);
+  Block& block = blocks_[sequence_id];
+  if (result.outcome == CommitOutcome::kCommitted)
+    block.values = decode_service_output<sql::SequenceRange>(result.output);
+  block.reserved_count = block.values.count;
+  const std::vector<std::function<void(CommitResult)>> waiters = std::exchange(block.waiters, {});
+  lock.unlock();
+  for (const std::function<void(CommitResult)>& waiter : waiters) waiter(result);
+}
+
+}  // namespace redoguard

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "query/session/program_submitter.h"
+#include "query/session/transaction.h"
+
+namespace redoguard {
+
+enum class SnapshotLockOutcome : uint8_t {
+  kLocked,    // The snapshot has the current version of each row.
+  kOutdated,  // All rows are locked, but one has changed since the snapshot.
+  kLockLost,
+};
+
+// Locks the rows that `statement` would lock if it ran on the transaction's snapshot now. May wait, and
+// throws sql::SqlError.
+[[nodiscard]] SnapshotLockOutcome lock_snapshot_rows(SessionContext& context, Transaction& transaction,
+                                                     ProgramSubmitter& submitter,
+                                                     const LoggedStatement& statement);
+
+}  // namespace redoguard

@@ -1,0 +1,97 @@
+#pragma once
+
+// Turns the expressions of one statement's parse tree into typed expressions. Throws SqlError.
+
+#include "query/sql/functions/coercion.h"
+#include "query/sql/parser/parse_tree.h"
+#include "query/sql/table/table.h"
+
+namespace redoguard::sql {
+
+class Binder {
+ public:
+  explicit Binder(std::span<const TypeId> parameter_types) : coercer_(parameter_types) {}
+  virtual ~Binder() = default;
+
+  // Makes the columns of `table` visible; they follow those of earlier tables in the row.
+  void add_table(const Table& table, std::string name);
+  // `objects` must outlive the binding.
+  void set_object_resolver(ObjectResolver* objects) { coercer_.objects = objects; }
+  void add_enum_types(const Table& table) { coercer_.add_enum_types(table.enum_types); }
+
+  // `clause` names the clause in errors.
+  [[nodiscard]] Expression bind_expression(const Node& node, std::string_view clause);
+  [[nodiscard]] Expression bind_condition(const Node& node, std::string_view clause);
+  void resolve_untyped(Expression& expression);
+  [[nodiscard]] Expression coerce_for_assignment(Expression expression, const Column& column);
+  // For the argument of `construct`; throws 42804 without an assignment cast.
+  [[nodiscard]] Expression coerce_argument(Expression expression, TypeId type, std::string_view construct);
+
+  [[nodiscard]] std::vector<TypeId> get_parameter_types() const { return coercer_.get_parameter_types(); }
+  [[nodiscard]] bool uses_session_functions() const { return uses_session_functions_; }
+  [[nodiscard]] bool assigns_sequences() const { return coercer_.assigns_sequences; }
+  [[nodiscard]] size_t get_bound_size() const { return bound_size_; }
+
+ protected:
+  virtual Expression bind_node(const Node& node);
+  // These two add the conversions of the catalog's types, which Binder sees as their base types.
+  // `other_type` belongs to the other operand of the operator `name`; `is_array` is set for the array of ANY.
+  virtual void adapt_operand(std::string_view /*name*/, Expression& /*operand*/, Type /*other_type*/,
+                             bool /*is_array*/) {}
+  // `elements` will get a common type. `leading_type` is that of the left operand of IN, or else untyped.
+  virtual void adapt_elements(std::span<Expression> /*elements*/, Type /*leading_type*/) {}
+  // `left name ANY (array)`, or ALL.
+  Expression make_array_operator(std::string_view name, bool is_all, Expression left, Expression array);
+  std::vector<Expression> bind_function_arguments(std::string_view function_name, NodeList nodes);
+  Expression make_function(std::string_view name, std::vector<Expression> arguments);
+  Expression make_operator(std::string_view name, Expression left, Expression right);
+  Type unify_types(std::span<Expression> expressions, std::string_view construct);
+  // These throw 54000 once all expressions together are too large.
+  void add_bound_size(size_t size);
+  [[nodiscard]] Expression copy_expression(const Expression& expression);
+
+  TypeCoercer coercer_;
+  std::string_view clause_;
+
+ private:
+  struct VisibleTable {
+    std::string name;
+    const Table* table;
+    size_t first_index;
+  };
+
+  std::vector<Expression> bind_nodes(NodeList nodes);
+  const VisibleTable& get_visible_table(std::string_view name) const;
+  Expression bind_column(NodeList fields);
+  Expression bind_subscripts(const PgQuery__AIndirection& node);
+  Expression bind_cast(const PgQuery__TypeCast& node);
+  // A cast of the whole constructor gives `element_type`.
+  Expression bind_array(const PgQuery__AArrayExpr& node, std::optional<Type> element_type);
+  Expression bind_operator(const PgQuery__AExpr& node);
+
+  Expression bind_binary_operator(std::string_view name, Expression left, const Node& right);
+  Expression bind_distinct(const Node& left, const Node& right);
+  Expression bind_nullif(const PgQuery__AExpr& node);
+  Expression bind_in(const PgQuery__AExpr& node, std::string_view name);
+  Expression bind_between(const PgQuery__AExpr& node);
+  Expression bind_logical_operator(const PgQuery__BoolExpr& node);
+  Expression bind_boolean_test(const PgQuery__BooleanTest& node);
+  Expression bind_case(const PgQuery__CaseExpr& node);
+  Expression bind_choice(ExpressionKind kind, NodeList nodes, std::string_view construct,
+                         int64_t comparison = 0);
+  Expression bind_function(const PgQuery__FuncCall& node);
+  Expression bind_value_function(const PgQuery__SQLValueFunction& node);
+
+  std::vector<VisibleTable> tables_;
+
+  size_t bound_size_ = 0;
+  bool uses_session_functions_ = false;
+};
+
+[[nodiscard]] bool is_star(const Node& node);
+// The name of a result column without AS.
+[[nodiscard]] std::string derive_column_name(const Node& node);
+// Throws 54011 past PostgreSQL's limit.
+void check_target_count(size_t count);
+
+}  // namespace redoguard::sql

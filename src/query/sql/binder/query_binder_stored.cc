@@ -1,0 +1,273 @@
+// The part of QueryBinder that handles views, stored functions and the variables of a routine.
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "query/sql/access/access_list.h"
+#include "query/sql/binder/query_binder.h"
+#include "query/sql/catalog/pg_objects.h"
+#include "query/sql/functions/function_registry.h"
+#include "query/sql/parser/expression_text.h"
+#include "query/sql/routine/function_statements.h"
+#include "query/sql/types/record_codec.h"
+
+namespace redoguard::sql {
+namespace {
+
+// Gives the names in the query of a view the meanings that they had at its creation.
+class ViewResolver final : public ObjectResolver {
+ public:
+  ViewResolver(const ViewRecord& view, ObjectResolver& objects) : view_(view), objects_(objects) {}
+
+  std::optional<CatalogObject> find_object(ObjectKind kind, const QualifiedName& name) override {
+    const auto reference = std::ranges::find_if(view_.references, [&](const ViewReference& other) {
+      const ObjectKind other_kind =
+          other.object.kind == ObjectKind::kDomain ? ObjectKind::kEnum : other.object.kind;
+      return other.written_name == name && other_kind == kind;
+    });
+    return objects_.find_object(kind, reference == view_.references.end() ? name : reference->object.name);
+  }
+  std::vector<std::string> list_current_schemas() override { return objects_.list_current_schemas(); }
+  std::optional<QualifiedName> find_owned_sequence(const QualifiedName& table,
+                                                   std::string_view column) override {
+    return objects_.find_owned_sequence(table, column);
+  }
+
+ private:
+  const ViewRecord& view_;
+  ObjectResolver& objects_;
+};
+
+struct OverloadMatch {
+  const FunctionRecord* record = nullptr;
+  std::vector<size_t> input_indexes;  // For each argument.
+  int score = 0;
+};
+
+// `names` has an empty element for each positional argument.
+std::optional<OverloadMatch> match_overload(const FunctionRecord& record,
+                                            std::span<const Expression> arguments,
+                                            std::span<const std::string_view> names) {
+  const std::vector<const FunctionParameter*> inputs = record.list_inputs();
+  OverloadMatch match{&record};
+  std::vector<bool> is_given(inputs.size());
+  for (size_t position = 0; position < arguments.size(); ++position) {
+    const size_t index =
+        names[position].empty()
+            ? position
+            : std::ranges::find(inputs, names[position], &FunctionParameter::name) - inputs.begin();
+    if (index >= inputs.size() || is_given[index]) return std::nullopt;
+    is_given[match.input_indexes.emplace_back(index)] = true;
+    const Type source = arguments[position].type;
+    const Type target = inputs[index]->get_type();
+    if (!is_castable(source.id, target.id, CastContext::kImplicit) ||
+        (source.id == TypeId::kEnum && source != target))
+      return std::nullopt;
+    // Exact types count before the preferred type of a category.
+    const bool is_preferred =
+        target.id == TypeId::kText ||
+        (!is_untyped(source.id) && (target.id == TypeId::kDouble || target.id == TypeId::kTimestampTz));
+    match.score += source.id == target.id ? 1000 : is_preferred ? 1 : 0;
+  }
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    if (!is_given[index] && inputs[index]->default_text.empty()) return std::nullopt;
+  }
+  return match;
+}
+
+}  // namespace
+
+void QueryBinder::bind_stored_relation(const PgQuery__RangeVar& node, Source& source) {
+  QualifiedName name = get_relation_name(node);
+  size_t column_count = SIZE_MAX;
+  for (size_t index = 0; view_ != nullptr && index < view_->references.size(); ++index) {
+    const ViewReference& reference = view_->references[index];
+    if (reference.written_name != name || reference.object.kind > ObjectKind::kView) continue;
+    name = reference.object.name;
+    column_count = reference.column_count;
+    break;
+  }
+  if (host_.open_relation(name, source)) {
+    if (node.inh == 0 && source.table->partition_key) throw_unsupported("ONLY with a partitioned table");
+    add_table_source(source, node.relname);
+  } else {
+    bind_view(name, source);
+  }
+  std::vector<NamedExpression>& columns = scope_->relations_.back().columns;
+  columns.resize(std::min(columns.size(), column_count));
+}
+
+void QueryBinder::bind_view(const QualifiedName& name, Source& source) {
+  const std::optional<CatalogObject> object = coercer_.objects->find_object(ObjectKind::kView, name);
+  if (!object) throw_missing_table(name);  // A page is missing.
+  const auto view =
+      object->name.kind == ObjectKind::kSequence
+          ? ViewRecord{make_sequence_query(object->name.name), {"last_value", "log_cnt", "is_called"}}
+          : decode_record<ViewRecord>(object->definition);
+  add_bound_size(object->definition.size());
+  const ParseTree tree(view.query);
+  ViewResolver resolver(view, *coercer_.objects);
+  const Securable securable{
+      object->name.kind == ObjectKind::kSequence ? SecurableKind::kSequence : SecurableKind::kView,
+      object->name.name};
+  access.add_object_use(securable, privilege::kSelect);
+  {
+    const absl::Cleanup restore_names = [this, scope = scope_, outer_view = view_, objects = coercer_.objects,
+                                         outer_name = std::exchange(access.current_view, securable.name)] {
+      access.current_view = outer_name;
+      scope_ = scope;
+      view_ = outer_view;
+      coercer_.objects = objects;
+    };
+    scope_ = nullptr;
+    view_ = &view;
+    coercer_.objects = &resolver;
+    source.queries.push_back(bind_query(*tree.get_root().select_stmt));
+  }
+  source.queries[0].names = view.column_names;
+  add_query_columns(source);
+  access.add_source(securable, source.columns.begin, view.column_names);
+}
+
+void QueryBinder::set_routine_bindings(const RoutineBindings& bindings) {
+  routine_bindings_ = &bindings;
+  coercer_.add_enum_types(bindings.enum_types);
+}
+
+Expression QueryBinder::bind_routine_parameter(size_t index) {
+  const RoutineBindings::Parameter& parameter = routine_bindings_->parameters[index];
+  // The frame has no value for it.
+  if (parameter.type.id == TypeId::kUnknown)
+    throw_unsupported(fmt::format("using the whole record or the missing field {}", parameter.name));
+  Expression value = coercer_.make_parameter(static_cast<int32_t>(index + 1));
+  value.type = parameter.type;
+  return value;
+}
+
+std::optional<size_t> QueryBinder::find_routine_parameter(NodeList fields) const {
+  if (routine_bindings_ == nullptr || view_ != nullptr) return std::nullopt;
+  const std::vector<RoutineBindings::Parameter>& parameters = routine_bindings_->parameters;
+  const auto found = std::ranges::find(parameters, fmt::to_string(fmt::join(get_strings(fields), ".")),
+                                       &RoutineBindings::Parameter::name);
+  return found == parameters.end() ? std::nullopt : std::optional<size_t>(found - parameters.begin());
+}
+
+void QueryBinder::convert_result(size_t index, Expression& result) {
+  if (routine_bindings_ == nullptr || index >= routine_bindings_->result_types.size())
+    return resolve_result_type(result);
+  const Type type = routine_bindings_->result_types[index];
+  // Without an assignment cast, PL/pgSQL converts through the text form.
+  CastContext context = CastContext::kAssignment;
+  if (!is_castable(result.type.id, type.id, context)) {
+    result = convert_expression(std::move(result), {TypeId::kText}, context = CastContext::kExplicit);
+  }
+  result = coercer_.coerce_expression(lower_expression(std::move(result)), type, context);
+}
+
+Type QueryBinder::use_parameter_type(const FunctionParameter& parameter) {
+  const std::optional<CatalogObject> type =
+      parameter.user_type ? coercer_.objects->find_object(ObjectKind::kEnum, *parameter.user_type)
+                          : std::nullopt;
+  if (type && type->name.kind == ObjectKind::kEnum)
+    coercer_.add_enum_types(std::array{decode_record<EnumType>(type->definition)});
+  return parameter.get_type();
+}
+
+size_t QueryBinder::add_function(std::string name, FunctionRecord record) {
+  add_bound_size(16 * record.body.size());
+  const StoredFunction& function =
+      functions.emplace_back(compile_function(std::move(name), std::move(record), search_path_prefix));
+  call_effect = std::max(call_effect, compute_call_effect(function.routine, *coercer_.objects));
+  return functions.size() - 1;
+}
+
+std::optional<Expression> QueryBinder::bind_stored_call(const PgQuery__FuncCall& node) {
+  if (!may_be_stored_function(node)) return std::nullopt;
+  const QualifiedName name = get_qualified_name({node.funcname, node.n_funcname});
+  const std::optional<CatalogObject> object = coercer_.objects->find_object(ObjectKind::kFunction, name);
+  if (!object) return std::nullopt;
+  require_only_fields(node.base, {"funcname", "args", "funcformat"});
+  std::vector<Expression> arguments;
+  std::vector<std::string_view> names;
+  for (const Node* argument : NodeList(node.args, node.n_args)) {
+    const bool is_named = argument->node_case == PG_QUERY__NODE__NODE_NAMED_ARG_EXPR;
+    names.emplace_back(is_named ? argument->named_arg_expr->name : "");
+    arguments.push_back(bind_node(is_named ? *argument->named_arg_expr->arg : *argument));
+  }
+  const std::vector<FunctionRecord> overloads = decode_overloads(*object);
+  std::vector<OverloadMatch> matches;
+  for (const FunctionRecord& record : overloads) {
+    if (std::optional<OverloadMatch> match = match_overload(record, arguments, names))
+      matches.push_back(std::move(*match));
+  }
+  if (matches.empty())
+    throw_error(sqlstate::kUndefinedFunction, "function {} does not exist",
+                describe_call(name.name, arguments));
+  const OverloadMatch& match = *std::ranges::max_element(matches, {}, &OverloadMatch::score);
+  if (std::ranges::count(matches, match.score, &OverloadMatch::score) > 1)
+    throw_error(sqlstate::kAmbiguousFunction, "function {} is not unique",
+                describe_call(name.name, arguments));
+  const FunctionRecord& record = *match.record;
+  access.add_object_use(make_function_securable(object->name.name, record), privilege::kExecute);
+  std::vector<Expression> values;
+  for (const FunctionParameter* input : record.list_inputs()) {
+    const size_t position =
+        std::ranges::find(match.input_indexes, values.size()) - match.input_indexes.begin();
+    Expression value = position < arguments.size()
+                           ? std::move(arguments[position])
+                           : bind_node(ParsedExpression(input->default_text).get_root());
+    values.push_back(
+        coercer_.coerce_expression(std::move(value), use_parameter_type(*input), CastContext::kAssignment));
+  }
+  Type type{TypeId::kText};  // Also for void.
+  for (const FunctionParameter& result : record.results) type = use_parameter_type(result);
+  const size_t index = std::ranges::find_if(functions,
+                                            [&](const StoredFunction& other) {
+                                              return other.name == name.name &&
+                                                     encode_record(other.record) == encode_record(record);
+                                            }) -
+                       functions.begin();
+  if (index == functions.size()) add_function(name.name, record);
+  Expression call = make_operation(ExpressionKind::kExternal, type, std::move(values), TypeId::kUnknown,
+                                   static_cast<int64_t>(index));
+  call.bytes = kStoredCallMarker;
+  if (!record.is_volatile) return mark_stable_if(true, std::move(call));
+  ++volatile_count_;
+  return mark_volatile(std::move(call));
+}
+
+bool QueryBinder::bind_stored_source(const PgQuery__RangeFunction& node, Source& source) {
+  const Node& call_node = *node.functions[0]->list->items[0];
+  if (node.n_functions != 1 || call_node.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) return false;
+  const std::string_view clause = std::exchange(clause_, "functions in FROM");
+  source.function_call = bind_stored_call(*call_node.func_call);
+  clause_ = clause;
+  if (!source.function_call) return false;
+  source.kind = SourceKind::kStoredFunction;
+  std::vector<std::string> names;
+  std::vector<Type> types;
+  for (const FunctionParameter& result : functions[source.function_call->integer].record.results) {
+    names.push_back(result.name);
+    types.push_back(result.get_type());
+  }
+  if (names.empty()) {
+    names.emplace_back();
+    types.push_back({TypeId::kText});
+  }
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (!names[index].empty()) continue;
+    names[index] = names.size() > 1        ? fmt::format("column{}", index + 1)
+                   : node.alias != nullptr ? node.alias->aliasname
+                                           : source.name;
+  }
+  if (node.ordinality != 0) {
+    source.ordinality_register = register_count_ + names.size();
+    names.emplace_back("ordinality");
+    types.push_back({TypeId::kBigint});
+  }
+  add_columns(source, names, types);
+  return true;
+}
+
+}  // namespace redoguard::sql

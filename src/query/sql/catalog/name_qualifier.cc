@@ -1,0 +1,289 @@
+#include "query/sql/catalog/name_qualifier.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <map>
+#include <set>
+
+#include "query/sql/binder/stored_expression.h"
+#include "query/sql/catalog/system_schema.h"
+#include "query/sql/functions/sequence_functions.h"
+#include "query/sql/parser/scanner.h"
+#include "query/sql/types/array.h"
+#include "query/sql/types/name.h"
+#include "query/sql/types/text.h"
+#include "query/sql/types/value_codec.h"
+
+namespace redoguard::sql {
+namespace {
+
+// Replaces the possibly qualified names, or the literals, that start at the locations of parse nodes.
+class NameReplacer {
+ public:
+  explicit NameReplacer(std::string_view text) : text_(text), tokens_(scan_tokens(text)) {}
+
+  void replace_name(int32_t location, std::string replacement) {
+    if (location >= 0) replacements_[location] = std::move(replacement);
+  }
+
+  [[nodiscard]] std::string build_text() const {
+    std::string result;
+    const char* copied_end = text_.data();
+    for (size_t index = 0; index < tokens_.size(); ++index) {
+      const auto found = replacements_.find(tokens_[index].text.data() - text_.data());
+      if (found == replacements_.end()) continue;
+      result.append(copied_end, tokens_[index].text.data()).append(found->second);
+      while (index + 2 < tokens_.size() && tokens_[index + 1].is_symbol('.')) index += 2;
+      copied_end = tokens_[index].text.data() + tokens_[index].text.size();
+    }
+    return result.append(copied_end, text_.data() + text_.size());
+  }
+
+ private:
+  std::string_view text_;
+  std::vector<Token> tokens_;
+  std::map<ptrdiff_t, std::string> replacements_;
+};
+
+constexpr std::string_view kExpressionQueryPrefix = "SELECT ";
+
+std::string quote_string_constant(const std::string& text) {
+  return "'" + absl::StrReplaceAll(text, {{"'", "''"}}) + "'";
+}
+
+// The actual name of the object that the text calls `written_name`, or nullptr.
+using ObjectFinder = absl::FunctionRef<const QualifiedName*(ObjectKind, const QualifiedName& written_name)>;
+
+void replace_object_name(const Node& node, ObjectFinder find_object, const SearchPath& path,
+                         NameReplacer& replacer) {
+  const auto replace_name = [&](ObjectKind kind, NodeList names, int32_t location) {
+    if (names.size() > 2) return;
+    if (const QualifiedName* name = find_object(kind, get_qualified_name(names)))
+      replacer.replace_name(location, format_visible_name(*name, path));
+  };
+  if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
+    const PgQuery__TypeName& type = *node.type_cast->type_name;
+    replace_name(ObjectKind::kEnum, {type.names, type.n_names}, type.location);
+  }
+  if (node.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) return;
+  const PgQuery__FuncCall& call = *node.func_call;
+  replace_name(ObjectKind::kFunction, {call.funcname, call.n_funcname}, call.location);
+  if (call.n_args == 0 || !takes_sequence_name(get_string(*call.funcname[call.n_funcname - 1]))) return;
+  const Node* literal = call.args[0];
+  while (literal->node_case == PG_QUERY__NODE__NODE_TYPE_CAST) literal = literal->type_cast->arg;
+  if (literal->node_case != PG_QUERY__NODE__NODE_A_CONST ||
+      literal->a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL)
+    return;
+  if (const QualifiedName* name =
+          find_object(ObjectKind::kSequence, parse_qualified_name(literal->a_const->sval->sval))) {
+    replacer.replace_name(literal->a_const->location,
+                          quote_string_constant(format_visible_name(*name, path)));
+  }
+}
+
+// Enums and domains share their names.
+bool is_same_kind(ObjectKind left, ObjectKind right) { return get_kind_name(left) == get_kind_name(right); }
+
+// The references of `query` that an item of WITH satisfies.
+std::set<const Node*> list_with_references(const Node& query) {
+  std::set<const Node*> references;
+  const auto visit_references = [](const ProtobufCMessage& message, std::string_view name, auto visit) {
+    visit_nodes(message, [&](const Node& node) {
+      if (node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR && *node.range_var->schemaname == '\0' &&
+          node.range_var->relname == name)
+        visit(&node);
+    });
+  };
+  visit_nodes(query.base, [&](const Node& node) {
+    if (node.node_case != PG_QUERY__NODE__NODE_SELECT_STMT || node.select_stmt->with_clause == nullptr)
+      return;
+    const PgQuery__WithClause& clause = *node.select_stmt->with_clause;
+    for (size_t index = 0; index < clause.n_ctes; ++index) {
+      const std::string_view name = clause.ctes[index]->common_table_expr->ctename;
+      std::set<const Node*> visible;
+      visit_references(node.base, name, [&](const Node* found) { visible.insert(found); });
+      for (size_t earlier = 0; clause.recursive == 0 && earlier <= index; ++earlier)
+        visit_references(clause.ctes[earlier]->base, name, [&](const Node* found) { visible.erase(found); });
+      references.merge(visible);
+    }
+  });
+  return references;
+}
+
+// Whether `error` can mean that a constant is no timestamptz.
+bool is_type_error(const SqlError& error) {
+  return error.code.starts_with("22") || error.code.starts_with("42") ||
+         error.code == sqlstate::kFeatureNotSupported;
+}
+
+using LiteralTexts = std::map<std::string, std::string, std::less<>>;
+
+// Applies `replacements` to a string constant, or to its elements if it is an array.
+std::string replace_literal_texts(std::string_view constant, const LiteralTexts& replacements) {
+  if (const auto found = replacements.find(constant); found != replacements.end()) return found->second;
+  if (!strip_whitespace(constant).starts_with('{')) return std::string(constant);
+  Arena arena;
+  constexpr TypeId kText = TypeId::kText;
+  const Value array = convert_elements(
+      kText, kText, parse_text_array(kText, constant, {}, arena, nullptr), arena, [&](Value element) {
+        const auto found = replacements.find(element.get_bytes());
+        return found == replacements.end() ? element : Value::make_bytes(found->second);
+      });
+  return format_value(get_array_type(kText), array, {});
+}
+
+// How many timestamptz literals of `expression` are among `replacements`.
+size_t count_replaceable_literals(StoredExpression expression, const Table& table, const Column* column,
+                                  const LiteralTexts& replacements) {
+  size_t count = 0;
+  expression.timestamp_literals.clear();
+  const auto count_literal = [&](std::string_view text) {
+    count += replacements.count(text);
+    return int64_t{0};
+  };
+  rebind_expression(table, {ExpressionUse::kConversion, column}, {count_literal}, expression);
+  return count;
+}
+
+}  // namespace
+
+void add_literal_offsets(StoredExpression& expression, const Table& table, const Column* column) {
+  LiteralTexts replacements;
+  for (const TimestampLiteral& literal : std::vector(expression.timestamp_literals)) {
+    const std::string text = format_value(TypeId::kTimestampTz, Value::make_integer(literal.value), {});
+    if (text == literal.text) continue;
+    replacements[literal.text] = text;
+    expression.timestamp_literals.push_back({text, literal.value});
+  }
+  if (replacements.empty()) return;
+  const std::string query = std::string(kExpressionQueryPrefix) + expression.text;
+  NameReplacer replacer(query);
+  size_t remaining_count = count_replaceable_literals(expression, table, column, replacements);
+  // An equal constant may have another type, so only binding tells which ones to replace.
+  visit_nodes(ParseTree(query).get_root().base, [&](const Node& node) {
+    if (node.node_case != PG_QUERY__NODE__NODE_A_CONST ||
+        node.a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL)
+      return;
+    try {
+      const std::string constant = replace_literal_texts(node.a_const->sval->sval, replacements);
+      if (constant == node.a_const->sval->sval) return;
+      NameReplacer trial_replacer = replacer;
+      trial_replacer.replace_name(node.a_const->location, quote_string_constant(constant));
+      StoredExpression trial = expression;
+      trial.text = trial_replacer.build_text().substr(kExpressionQueryPrefix.size());
+      const size_t count = count_replaceable_literals(trial, table, column, replacements);
+      if (count == remaining_count) return;
+      remaining_count = count;
+      replacer = std::move(trial_replacer);
+      expression = std::move(trial);
+    } catch (const SqlError& error) {
+      if (!is_type_error(error)) throw;
+    }
+  });
+}
+
+std::string add_query_literal_offsets(
+    const std::string& query, const ExecutionContext& context,
+    absl::FunctionRef<std::vector<TypeId>(const std::string&)> infer_types) {
+  std::map<std::string, std::vector<int32_t>> constants;  // Their locations.
+  visit_nodes(ParseTree(query).get_root().base, [&constants](const Node& node) {
+    if (node.node_case == PG_QUERY__NODE__NODE_A_CONST &&
+        node.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL)
+      constants[node.a_const->sval->sval].push_back(node.a_const->location);
+  });
+  NameReplacer replacer(query);
+  bool needs_all = false;
+  // A constant has the type that a parameter would get in its position.
+  const auto replace_constants = [&](const std::string& text, std::span<const int32_t> locations) {
+    const TypeId type =
+        strip_whitespace(text).starts_with('{') ? get_array_type(TypeId::kTimestampTz) : TypeId::kTimestampTz;
+    try {
+      Arena arena;
+      const std::string exact_text = format_value(
+          type, parse_text_value(type, text, context.time_zone, arena, context.get_zone_resolver()), {});
+      if (exact_text == text) return;
+      NameReplacer trial(query);
+      for (const int32_t location : locations) trial.replace_name(location, " $1 ");
+      if (infer_types(trial.build_text()) != std::vector{type}) return;
+      for (const int32_t location : locations)
+        replacer.replace_name(location, quote_string_constant(exact_text));
+    } catch (const SqlError& error) {
+      if (!is_type_error(error)) throw;
+      if (error.code == sqlstate::kGroupingError || error.code == sqlstate::kInvalidColumnReference)
+        needs_all = true;
+    }
+  };
+  for (const auto& [text, locations] : constants) {
+    needs_all = false;
+    for (const int32_t& location : locations) replace_constants(text, {&location, 1});
+    // GROUP BY and DISTINCT require that expressions stay equal.
+    if (needs_all) replace_constants(text, locations);
+  }
+  return replacer.build_text();
+}
+
+void qualify_expression(StoredExpression& expression, const SearchPath& path) {
+  const std::string query = std::string(kExpressionQueryPrefix) + expression.text;
+  const auto find_object = [&](ObjectKind kind, const QualifiedName& written_name) -> const QualifiedName* {
+    for (const UsedObject& used : expression.used_objects) {
+      if (used.written_name == written_name && is_same_kind(used.object.name.kind, kind))
+        return &used.object.name.name;
+    }
+    return nullptr;
+  };
+  NameReplacer replacer(query);
+  visit_nodes(ParseTree(query).get_root().base,
+              [&](const Node& node) { replace_object_name(node, find_object, path, replacer); });
+  expression.text = replacer.build_text().substr(kExpressionQueryPrefix.size());
+  for (UsedObject& used : expression.used_objects)
+    used.written_name = parse_qualified_name(format_visible_name(used.object.name.name, path));
+}
+
+std::string qualify_view_query(const ViewRecord& view, const SearchPath& path,
+                               absl::FunctionRef<std::vector<std::string>(const ObjectName&)> list_columns) {
+  const auto find_object = [&](ObjectKind kind, const QualifiedName& written_name) -> const QualifiedName* {
+    for (const ViewReference& reference : view.references) {
+      if (reference.written_name == written_name && is_same_kind(reference.object.kind, kind))
+        return &reference.object.name;
+    }
+    return nullptr;
+  };
+  const ParseTree tree(view.query);
+  const std::set<const Node*> with_references = list_with_references(tree.get_root());
+  // A later column would change a star, a NATURAL join, or the meaning of a name.
+  bool uses_all_columns = false;
+  visit_nodes(tree.get_root().base, [&](const Node& node) {
+    uses_all_columns |= node.node_case == PG_QUERY__NODE__NODE_A_STAR ||
+                        (node.node_case == PG_QUERY__NODE__NODE_JOIN_EXPR && node.join_expr->is_natural != 0);
+  });
+  std::set<std::string> identifiers;
+  for (const Token& token : scan_tokens(view.query)) {
+    if (token.is_identifier()) identifiers.emplace(truncate_name(token.decode_identifier(), kMaxNameSize));
+  }
+  const auto is_affected_by = [&](const std::string& column) {
+    return uses_all_columns || identifiers.contains(column);
+  };
+  NameReplacer replacer(view.query);
+  visit_nodes(tree.get_root().base, [&](const Node& node) {
+    replace_object_name(node, find_object, path, replacer);
+    if (node.node_case != PG_QUERY__NODE__NODE_RANGE_VAR || with_references.contains(&node)) return;
+    const PgQuery__RangeVar& relation = *node.range_var;
+    const auto reference = std::ranges::find_if(view.references, [&](const ViewReference& other) {
+      return other.object.kind <= ObjectKind::kView && other.written_name == get_relation_name(relation);
+    });
+    if (reference == view.references.end()) return;
+    std::string text = format_visible_name(reference->object.name, path);
+    std::vector<std::string> columns = list_columns(reference->object);
+    if (columns.size() > reference->column_count &&
+        std::any_of(columns.begin() + reference->column_count, columns.end(), is_affected_by)) {
+      columns.resize(reference->column_count);
+      std::ranges::transform(columns, columns.begin(), format_identifier);
+      text = fmt::format("(SELECT {} FROM {}) {}", fmt::join(columns, ", "), text,
+                         relation.alias == nullptr ? format_identifier(relation.relname) : "");
+    }
+    replacer.replace_name(relation.location, std::move(text));
+  });
+  return replacer.build_text();
+}
+
+}  // namespace redoguard::sql

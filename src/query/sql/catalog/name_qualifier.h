@@ -1,0 +1,25 @@
+#pragma once
+
+// Rewrites stored SQL text, whose names and literals have the meanings of its creation, for a reader with
+// another search path and time zone. Functions throw SqlError.
+
+#include "query/sql/catalog/object_store.h"
+#include "query/sql/routine/function_statements.h"
+
+namespace redoguard::sql {
+
+// The rewritten expression can still be bound without the catalog.
+void qualify_expression(StoredExpression& expression, const SearchPath& path);
+// Writes each timestamptz literal with an offset. `column` is the one to which the expression is assigned.
+void add_literal_offsets(StoredExpression& expression, const Table& table, const Column* column = nullptr);
+// The same for a new query, in the zone of `context`. `infer_types` returns the parameter types of a query.
+[[nodiscard]] std::string add_query_literal_offsets(
+    const std::string& query, const ExecutionContext& context,
+    absl::FunctionRef<std::vector<TypeId>(const std::string&)> infer_types);
+// `list_columns` returns the present column names of a table or a view. The query does not see those that
+// were added after the view.
+[[nodiscard]] std::string qualify_view_query(
+    const ViewRecord& view, const SearchPath& path,
+    absl::FunctionRef<std::vector<std::string>(const ObjectName&)> list_columns);
+
+}  // namespace redoguard::sql

@@ -1,0 +1,208 @@
+// DROP, with its dependencies. They are found by reading the whole catalog, so no row records them twice.
+
+#include <algorithm>
+#include <set>
+
+#include "query/sql/catalog/definition_change.h"
+#include "query/sql/catalog/partition_store.h"
+#include "query/sql/catalog/schema_statement.h"
+
+namespace redoguard::sql {
+namespace {
+
+class ObjectRemoval {
+ public:
+  ObjectRemoval(SchemaStatement& statement, bool cascades)
+      : statement_(statement), store_(statement.store), cascades_(cascades) {}
+
+  void drop_objects(std::span<const ObjectName> names) {
+    for (const ObjectName& name : names) add_name(name);
+    const std::vector<CatalogObject> objects = list_objects(store_);
+    // Only a schema, a type or a sequence can have dependents that its own row does not name.
+    const bool reads_all_tables = std::ranges::any_of(names, [this](const ObjectName& name) {
+      if (name.kind != ObjectKind::kTable) return name.kind != ObjectKind::kIndex;
+      const TableDefinition definition = statement_.catalog.get_table(name).definition;
+      return definition.partition_key || !definition.list_owned_sequences().empty();
+    });
+    std::vector<TableRecord> tables = reads_all_tables ? list_tables(store_) : list_related_tables(names);
+    // A partition follows its parent, whose removal or change includes it.
+    std::ranges::stable_partition(tables,
+                                  [](const TableRecord& table) { return !table.definition.partition; });
+    for (const TableRecord& table : tables) add_table_if_dependent(table.definition);
+    while (std::ranges::count_if(
+               objects, [this](const CatalogObject& object) { return add_if_dependent(object); }) > 0)
+      continue;
+    for (const TableRecord& table : tables) {
+      if (!is_dropped(table.definition.get_object_name())) {
+        remove_dependent_parts(table.definition.name);
+      } else if (table.definition.partition && !table.definition.partition->referenced_columns.empty()) {
+        remove_references_to_parent(table.definition);
+      }
+    }
+    for (const ObjectName& name : names) {
+      if (name.kind == ObjectKind::kIndex) drop_index(name);
+    }
+    for (const TableRecord& table : tables) {
+      // This aborts a pending change. Dropping an earlier table may have changed the row.
+      if (!is_dropped(table.definition.get_object_name())) continue;
+      if (const std::optional<TableRecord> record = find_table_record(store_, table.definition.name))
+        replace_table_record(store_, &*record, std::nullopt);
+    }
+    for (const CatalogObject& object : objects) {
+      if (is_dropped(object.name)) erase_object(store_, object);
+    }
+    if (const ObjectName name = make_schema(kPublicSchema); is_dropped(name)) erase_object(store_, {name});
+  }
+
+ private:
+  static ObjectName make_schema(std::string_view schema) {
+    return {ObjectKind::kSchema, {std::string(kPublicSchema), std::string(schema)}};
+  }
+  bool add_name(const ObjectName& name) { return names_.emplace(name.kind, name.name.get_key()).second; }
+  [[nodiscard]] bool is_dropped(const ObjectName& name) const {
+    add_current_cost(WorkMeter::kRowCost);
+    return names_.contains({name.kind, name.name.get_key()});
+  }
+
+  void require_cascade(std::string_view dependent_kind, std::string_view dependent_name,
+                       const ObjectName& name) const {
+    if (cascades_) return;
+    throw SqlError(sqlstate::kDependentObjectsStillExist,
+                   fmt::format("cannot drop {} {} because other objects depend on it",
+                               get_kind_name(name.kind), name.name.name),
+                   fmt::format("{} {} depends on it", dependent_kind, dependent_name));
+  }
+
+  std::vector<TableRecord> list_related_tables(std::span<const ObjectName> names) {
+    std::set<std::string> keys;
+    for (const ObjectName& name : names) {
+      if (name.kind != ObjectKind::kTable) continue;
+      const TableDefinition definition = statement_.catalog.get_table(name).definition;
+      keys.insert(definition.name);
+      keys.insert(definition.referencing_tables.begin(), definition.referencing_tables.end());
+    }
+    std::vector<TableRecord> tables;
+    for (const std::string& key : keys) {
+      if (std::optional<TableRecord> record = find_table_record(store_, key))
+        tables.push_back(std::move(*record));
+    }
+    return tables;
+  }
+
+  void add_table_if_dependent(const TableDefinition& table) {
+    const ObjectName name = table.get_object_name();
+    if (table.partition && is_dropped({ObjectKind::kTable, {"", table.partition->parent_table}}))
+      add_name(name);
+    if (const ObjectName schema = make_schema(table.schema); is_dropped(schema) && add_name(name))
+      require_cascade("table", table.name, schema);
+    if (!is_dropped(name)) return;
+    for (const std::string& sequence : table.list_owned_sequences())
+      add_name({ObjectKind::kSequence, {table.schema, sequence}});
+  }
+
+  // Returns whether it has added `object`.
+  bool add_if_dependent(const CatalogObject& object) {
+    const ObjectKind kind = object.name.kind;
+    std::vector<ObjectName> dependencies = object.dependencies;
+    if (kind != ObjectKind::kSchema && kind < ObjectKind::kRole)
+      dependencies.push_back(make_schema(object.name.name.schema));
+    const auto dropped =
+        std::ranges::find_if(dependencies, [this](const ObjectName& name) { return is_dropped(name); });
+    if (dropped == dependencies.end() || !add_name(object.name)) return false;
+    if (kind != ObjectKind::kTrigger || dropped->kind != ObjectKind::kTable)
+      require_cascade(get_kind_name(kind), object.name.name.name, *dropped);
+    return true;
+  }
+
+  void remove_dependent_parts(const std::string& table_name) {
+    std::optional<TableRecord> record = find_table_record(store_, table_name);
+    if (!record) return;
+    TableDefinition definition = record->definition;
+    if (record->pending_change) definition = record->pending_change->definition;
+    const auto depends = [&](const CatalogObject& object) {
+      if (is_dropped(object.name)) require_cascade("table", table_name, object.name);
+      return is_dropped(object.name);
+    };
+    const auto has_dependency = [&](const StoredExpression& stored) {
+      return std::ranges::any_of(stored.used_objects, depends, &UsedObject::object);
+    };
+    const Bytes old_encoding = encode_table_record({.definition = definition});
+    std::vector<std::string> dropped_columns;
+    for (ColumnDefinition& column : definition.columns) {
+      if ((column.user_type && depends(*column.user_type)) || has_dependency(column.generation))
+        dropped_columns.push_back(column.name);
+      if (has_dependency(column.default_value)) {
+        if (column.identity != Identity::kNone) {
+          throw_error(sqlstate::kDependentObjectsStillExist, "cannot drop the sequence of identity column {}",
+                      column.name);
+        }
+        column.default_value = {};
+      }
+      std::erase_if(column.owned_sequences, [&](const std::string& name) {
+        return is_dropped({ObjectKind::kSequence, {definition.schema, name}});
+      });
+    }
+    std::erase_if(definition.checks,
+                  [&](const CheckDefinition& check) { return has_dependency(check.condition); });
+    std::erase_if(definition.indexes, [&](const IndexDefinition& index) {
+      return has_dependency(index.condition) || std::ranges::any_of(index.expressions, has_dependency);
+    });
+    std::erase_if(definition.foreign_keys, [&](const ForeignKey& key) {
+      return depends({{ObjectKind::kTable, {"", key.parent_table}}});
+    });
+    if (dropped_columns.empty() && encode_table_record({.definition = definition}) == old_encoding) return;
+    if (dropped_columns.empty())
+      return edit_table(store_, *record, [&](TableDefinition& stored) { stored = std::move(definition); });
+    apply_table_change(statement_, *record, drop_columns(definition, dropped_columns));
+  }
+
+  // As in PostgreSQL, a foreign key to a partitioned table depends on each partition.
+  void remove_references_to_parent(const TableDefinition& partition) {
+    const std::string& parent_name = partition.partition->parent_table;
+    const std::optional<TableRecord> parent = find_table_record(store_, parent_name);
+    if (!parent || is_dropped(parent->definition.get_object_name())) return;
+    for (const std::string& name : parent->definition.referencing_tables) {
+      const std::optional<TableRecord> child = find_table_record(store_, name);
+      if (!child || is_dropped(child->definition.get_object_name())) continue;
+      require_cascade("a foreign key of table", name, partition.get_object_name());
+      edit_table(store_, *child, [&](TableDefinition& definition) {
+        std::erase_if(definition.foreign_keys,
+                      [&](const ForeignKey& key) { return key.parent_table == parent_name; });
+      });
+    }
+  }
+
+  void drop_index(const ObjectName& name) {
+    // The statement may name an index twice.
+    if (!statement_.catalog.find_relation(name.name)) return;
+    const TableRecord record = statement_.catalog.get_table(name);
+    TableChange change = drop_columns(record.definition, {});
+    change.cascades = cascades_;
+    const size_t count = std::erase_if(change.definition.indexes, [&](const IndexDefinition& index) {
+      if (index.name == name.name.name && !index.parent_index.empty()) {
+        throw_error(sqlstate::kDependentObjectsStillExist,
+                    "cannot drop index {} because index {} requires it", index.name, index.parent_index);
+      }
+      return index.name == name.name.name && !index.is_constraint;
+    });
+    if (count == 0 && !record.pending_change) {
+      throw_error(sqlstate::kDependentObjectsStillExist,
+                  "cannot drop index {0} because constraint {0} on table {1} requires it", name.name.name,
+                  record.definition.name);
+    }
+    apply_table_change(statement_, record, std::move(change));
+  }
+
+  SchemaStatement& statement_;
+  TreeStore& store_;
+  bool cascades_;
+  std::set<std::pair<ObjectKind, std::string>> names_;
+};
+
+}  // namespace
+
+void drop_objects(SchemaStatement& statement, std::vector<ObjectName> names, bool cascades) {
+  if (!names.empty()) ObjectRemoval(statement, cascades).drop_objects(names);
+}
+
+}  // namespace redoguard::sql

@@ -1,0 +1,27 @@
+#pragma once
+
+// The stored position of a sequence. Only reservations change it, in transactions of their own. It is
+// never erased, because a snapshot from before a restart or a DROP would take the sequence for unused.
+
+#include "common/protocol/history_branch.h"
+#include "query/sql/functions/sequence_source.h"
+#include "query/tree/tree_store.h"
+
+namespace redoguard::sql {
+
+// The fields are part of the catalog format.
+struct SequenceState {
+  int64_t value = 0;
+  bool is_used = false;  // `value` is the last reserved value instead of the next one.
+  HistoryBranch branch;  // Of the last reservation.
+  int64_t origin = 0;    // The value at position 0; see sequence_share.h.
+};
+
+// nullopt before the first reservation.
+[[nodiscard]] std::optional<SequenceState> find_sequence_state(TreeStore& store, uint64_t sequence_id);
+
+// Reserves between 1 and `max_count` values from the share of `branch`; throws 2200H if none remains.
+[[nodiscard]] SequenceRange reserve_sequence_values(TreeStore& store, const SequenceDefinition& sequence,
+                                                    uint64_t max_count, const HistoryBranch& branch);
+
+}  // namespace redoguard::sql

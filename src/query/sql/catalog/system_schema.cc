@@ -1,0 +1,355 @@
+#include "query/sql/catalog/system_schema.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+#include "query/sql/binder/stored_expression.h"
+#include "query/sql/catalog/catalog.h"
+#include "query/sql/catalog/name_qualifier.h"
+#include "query/sql/parser/expression_text.h"
+#include "query/sql/table/foreign_key.h"
+#include "query/sql/types/interval.h"
+#include "query/sql/types/record_codec.h"
+#include "query/sql/types/value_codec.h"
+#include "query/tree/value_usage.h"
+
+namespace redoguard::sql {
+namespace {
+
+// About the memory of an index or a constraint with its name and OID, or of an empty std::deque.
+constexpr size_t kObjectSize = kKibibyte;
+
+std::optional<std::string> format_constant(const Column& column, const PgQuery__AConst& literal,
+                                           TimeZone time_zone) {
+  const Expression* constant = &column.default_value;
+  if (constant->kind == ExpressionKind::kNull) return std::nullopt;
+  const bool is_integer = constant->kind == ExpressionKind::kIntegerConstant;
+  const TypeId type = literal.val_case == PG_QUERY__A__CONST__VAL_IVAL ? TypeId::kInteger : constant->type.id;
+  if (get_element_type(type) == TypeId::kEnum) return column.default_text;
+  if (type == TypeId::kBoolean) return constant->integer != 0 ? "true" : "false";
+  std::string text = format_value(
+      type, is_integer ? Value::make_integer(constant->integer) : Value::make_bytes(constant->bytes),
+      time_zone);
+  const bool has_literal_type =
+      type == TypeId::kInteger || (type == TypeId::kNumeric && text.find('.') != std::string::npos);
+  if (has_literal_type && !text.starts_with('-')) return text;
+  return fmt::format("'{}'::{}", absl::StrReplaceAll(text, {{"'", "''"}}),
+                     format_type(type == TypeId::kInterval ? column.type : Type{type}));
+}
+
+// Appends the columns of `expression` in the order of their first use.
+void append_used_columns(const Expression& expression, std::vector<bool>& is_used,
+                         std::vector<size_t>& indexes) {
+  if (expression.kind == ExpressionKind::kColumn && expression.integer < std::ssize(is_used) &&
+      !is_used[expression.integer]) {
+    is_used[expression.integer] = true;
+    indexes.push_back(expression.integer);
+  }
+  for (const Expression& argument : expression.arguments) append_used_columns(argument, is_used, indexes);
+}
+
+// A bound expression can be thousands of times as large as its text.
+void discard_expressions(Table& table) {
+  const auto replace_expression = [&table](Expression& expression, Expression replacement) {
+    table.memory_size += measure_expression(replacement) - measure_expression(expression);
+    std::swap(expression, replacement);
+  };
+  for (CheckConstraint& check : table.checks) replace_expression(check.condition, {});
+  for (Column& column : table.columns) {
+    const Expression* operand = &column.default_value;
+    while (!operand->arguments.empty())
+      operand = &operand->arguments.front();  // Skips the casts of a constant.
+    replace_expression(column.default_value, *operand);
+  }
+}
+
+std::string format_columns(const Table& table, std::span<const size_t> column_indexes) {
+  std::vector<std::string> names;
+  for (const size_t index : column_indexes) names.push_back(format_identifier(table.columns[index].name));
+  return fmt::format("({})", fmt::join(names, ", "));
+}
+
+std::string format_foreign_key(const Table& table, const ForeignKey& key, const Table& parent,
+                               const SearchPath& path) {
+  constexpr std::array kActions{"NO ACTION", "RESTRICT", "CASCADE", "SET NULL", "SET DEFAULT"};
+  std::string text = fmt::format("FOREIGN KEY {} REFERENCES {}{}", format_columns(table, key.columns),
+                                 format_visible_name({parent.schema, parent.get_local_name()}, path),
+                                 format_columns(parent, key.parent_columns));
+  if (key.is_match_full) text += " MATCH FULL";
+  for (const auto& [event, action] :
+       {std::pair("UPDATE", key.update_action), std::pair("DELETE", key.delete_action)}) {
+    if (action != ReferentialAction::kNoAction)
+      text += fmt::format(" ON {} {}", event, kActions.at(static_cast<size_t>(action)));
+  }
+  if (key.is_deferrable) text += " DEFERRABLE";
+  if (key.is_initially_deferred) text += " INITIALLY DEFERRED";
+  return key.is_valid ? text : text + " NOT VALID";
+}
+
+int64_t get_named_object_oid(const CatalogObject& object) {
+  if (object.name.kind == ObjectKind::kSchema) return get_namespace_oid(object.name.name.name);
+  if (object.name.kind == ObjectKind::kEnum) return decode_record<EnumType>(object.definition).oid;
+  if (object.name.kind == ObjectKind::kDomain) return decode_record<DomainDefinition>(object.definition).oid;
+  return derive_oid(fmt::format("{} {}", get_kind_name(object.name.kind), object.name.name.get_key()));
+}
+
+void add_domain_literal_offsets(CatalogObject& object) {
+  auto domain = decode_record<DomainDefinition>(object.definition);
+  const Table table =
+      make_domain_table({get_column_type_by_oid(domain.base_type_oid), domain.base_type_modifier});
+  add_literal_offsets(domain.default_value, table, table.columns.data());
+  for (CheckDefinition& check : domain.checks) add_literal_offsets(check.condition, table);
+  object.definition = encode_record(domain);
+}
+
+ColumnDescription describe_column(const ColumnDefinition& column) {
+  const bool has_domain = column.user_type && column.user_type->name.kind == ObjectKind::kDomain;
+  return {has_domain ? get_named_object_oid(*column.user_type) : get_described_type_oid(column.get_type()),
+          column.owned_sequences, column.generation.text, column.comment};
+}
+
+}  // namespace
+
+int64_t get_namespace_oid(std::string_view schema) {
+  const auto* found = std::ranges::find(kNamespaces, schema, &SystemNamespace::name);
+  return found != kNamespaces.end() ? found->oid : derive_oid(fmt::format("schema {}", schema));
+}
+
+int64_t get_sequence_oid(const QualifiedName& name) {
+  return get_named_object_oid({{ObjectKind::kSequence, name}});
+}
+
+std::string format_visible_name(const QualifiedName& name, const SearchPath& path) {
+  const std::string text = format_identifier(name.name);
+  return std::ranges::count(path.schemas, name.schema) > 0 ? text
+                                                           : format_identifier(name.schema) + '.' + text;
+}
+
+const SystemTable* SystemSchema::find_table(const std::string& key) {
+  const auto found = std::ranges::lower_bound(get_tables(), key, {}, &Table::name);
+  return found == tables_.end() || found->name != key ? nullptr : &*found;
+}
+
+int64_t SystemSchema::get_large_value_size(const TreeId& tree) {
+  if (!large_value_sizes_) {
+    absl::flat_hash_map<uint64_t, int64_t> sizes;
+    for (const auto& [key, size] : read_value_usage(store_.get_run()).usage) sizes[key.tree_stamp] += size;
+    large_value_sizes_ = std::move(sizes);
+  }
+  return (*large_value_sizes_)[tree.stamp];
+}
+
+const std::vector<NamedObject>& SystemSchema::get_named_objects() {
+  if (named_objects_) return *named_objects_;
+  std::vector<NamedObject> objects;
+  for (CatalogObject& object : list_objects(store_)) {
+    charge_memory_(kObjectSize + object.definition.size());
+    if (object.name.kind == ObjectKind::kDomain) add_domain_literal_offsets(object);
+    const int64_t oid = get_named_object_oid(object);
+    objects.push_back({std::move(object), oid});
+  }
+  return named_objects_.emplace(std::move(objects));
+}
+
+const NamedObject* SystemSchema::find_named_object(int64_t oid) {
+  const auto found = std::ranges::find(get_named_objects(), oid, &NamedObject::oid);
+  return found == named_objects_->end() ? nullptr : &*found;
+}
+
+const NamedObject* SystemSchema::find_named_object(const ObjectName& name) {
+  add_current_cost(get_named_objects().size());
+  const auto found = std::ranges::find_if(get_named_objects(), [&name](const NamedObject& object) {
+    return object.name.name == name.name && get_kind_name(object.name.kind) == get_kind_name(name.kind);
+  });
+  return found == get_named_objects().end() ? nullptr : &*found;
+}
+
+std::vector<SystemNamespace> SystemSchema::list_namespaces() {
+  std::vector<SystemNamespace> namespaces(kNamespaces.begin(), kNamespaces.end());
+  for (const NamedObject& object : get_named_objects()) {
+    if (object.name.kind == ObjectKind::kSchema && object.oid != kPublicNamespace.oid)
+      namespaces.push_back({object.oid, object.name.name.name});
+  }
+  return namespaces;
+}
+
+const std::deque<SystemTable>& SystemSchema::get_tables() {
+  if (!std::exchange(is_loaded_, true)) {
+    visit_tables(store_, [this](const TableRecord& record) { add_table(record); });
+  }
+  return tables_;
+}
+
+SystemObject SystemSchema::find_object(int64_t oid) {
+  std::ignore = get_tables();
+  const auto found = objects_.find(oid);
+  return found == objects_.end() ? SystemObject() : found->second;
+}
+
+void SystemSchema::add_table(TableRecord record) {
+  std::optional<Table> columns;
+  const auto rewrite_expression = [&](StoredExpression& expression, std::optional<size_t> column_index = {}) {
+    if (!expression.used_objects.empty()) qualify_expression(expression, get_path_());
+    if (expression.timestamp_literals.empty()) return;
+    if (!columns) columns = build_columns(record.definition);
+    add_literal_offsets(expression, *columns, column_index ? &columns->columns[*column_index] : nullptr);
+  };
+  for (size_t index = 0; index < record.definition.columns.size(); ++index) {
+    rewrite_expression(record.definition.columns[index].default_value, index);
+    rewrite_expression(record.definition.columns[index].generation, index);
+  }
+  record.definition.visit_row_expressions(rewrite_expression);
+  SystemTable& table = tables_.emplace_back(SystemTable{build_table(record.definition, record.tree)});
+  table.comment = record.definition.comment;
+  std::ranges::transform(record.definition.columns, std::back_inserter(table.column_descriptions),
+                         describe_column);
+  std::erase_if(table.checks, [](const CheckConstraint& check) { return !check.domain.empty(); });
+  table.oid = assign_oid(table.name, {&table});
+  for (size_t index = 0; const ColumnDefinition& column : record.definition.columns) {
+    ColumnDescription& description = table.column_descriptions[index++];
+    if (column.default_value.text.empty() && column.generation.text.empty()) continue;
+    description.default_oid = assign_oid(fmt::format("default {} {}", table.name, column.name), {});
+    for (const UsedObject& used : column.default_value.used_objects)
+      description.default_objects.push_back(used.object.name);
+  }
+  if (!record.definition.key_columns.empty()) {
+    Index key{.name = table.key_name,
+              .columns = make_index_columns(record.definition.key_columns),
+              .is_unique = true,
+              .is_constraint = true,
+              .is_pending = table.key_columns.empty()};
+    table.all_indexes.push_back({std::move(key), 0, true});
+  }
+  for (size_t position = 0; position < table.indexes.size(); ++position)
+    table.all_indexes.push_back(
+        {table.indexes[position], 0, false, record.definition.indexes[position].comment});
+  for (SystemIndex& index : table.all_indexes) {
+    index.oid = assign_oid(QualifiedName{table.schema, index.name}.get_key(), {&table, &index});
+    if (!index.is_constraint) continue;
+    table.constraints.push_back({.name = index.name, .index = &index});
+    for (const IndexColumn& column : index.columns)
+      table.constraints.back().column_indexes.push_back(column.column_index);
+  }
+  for (const CheckConstraint& check : table.checks) {
+    table.constraints.push_back({.name = check.name, .check = &check});
+    std::vector<bool> is_used(table.columns.size());
+    append_used_columns(check.condition, is_used, table.constraints.back().column_indexes);
+  }
+  for (const ForeignKey& key : table.foreign_keys)
+    table.constraints.push_back({.name = key.name, .column_indexes = key.columns, .foreign_key = &key});
+  for (SystemConstraint& constraint : table.constraints)
+    constraint.oid = assign_oid(table.name + '\0' + constraint.name, {&table, nullptr, &constraint});
+  discard_expressions(table);
+  size_t size = table.memory_size + (2 + table.all_indexes.size()) * kObjectSize;
+  for (const SystemConstraint& constraint : table.constraints)
+    size += kObjectSize + constraint.column_indexes.capacity() * sizeof(size_t);
+  charge_memory_(size);
+}
+
+int64_t SystemSchema::assign_oid(std::string_view name, SystemObject object) {
+  int64_t oid = derive_oid(name);
+  while (!objects_.emplace(oid, object).second) ++oid;
+  return oid;
+}
+
+std::vector<TypeId> list_system_types() {
+  std::vector<TypeId> types;
+  for (auto index = static_cast<int>(TypeId::kBoolean); index <= static_cast<int>(TypeId::kOidVector);
+       ++index) {
+    if (static_cast<TypeId>(index) == TypeId::kEnum) continue;
+    types.push_back(static_cast<TypeId>(index));
+    types.push_back(get_array_type(types.back()));
+  }
+  return types;
+}
+
+std::string format_type(Type type) {
+  if (is_array_type(type.id)) return format_type({get_element_type(type.id), type.modifier}) + "[]";
+  std::string name(get_type_name(type.id));
+  if (type.modifier < 0) return type.id == TypeId::kChar ? "bpchar" : name;
+  const int32_t size = type.modifier - kModifierOffset;
+  if (type.id == TypeId::kNumeric) return fmt::format("{}({},{})", name, size >> 16, size & 0xFFFF);
+  if (type.id == TypeId::kInterval) return name + format_interval_modifier(type.modifier);
+  if (type.id == TypeId::kTimestamp || type.id == TypeId::kTimestampTz || type.id == TypeId::kTime)
+    return name.insert(name.find(' '), fmt::format("({})", type.modifier));
+  return is_string_type(type.id) ? fmt::format("{}({})", name, size) : name;
+}
+
+std::optional<std::string> format_default(const Column& column, TimeZone time_zone) {
+  if (column.default_text.empty() || column.identity != Identity::kNone) return std::nullopt;
+  const ParsedExpression expression(column.default_text);
+  const Node& node = expression.get_root();
+  if (node.node_case == PG_QUERY__NODE__NODE_A_CONST)
+    return format_constant(column, *node.a_const, time_zone);
+  if (node.node_case == PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION)
+    return absl::AsciiStrToUpper(column.default_text);
+  return column.default_text;
+}
+
+const SystemIndex* find_referenced_index(const SystemTable& parent, const ForeignKey& key) {
+  const auto found = std::ranges::find_if(
+      parent.all_indexes, [&](const Index& index) { return is_referenced_index(index, key); });
+  return found == parent.all_indexes.end() ? nullptr : &*found;
+}
+
+std::vector<Column> list_index_columns(const Table& table, const Index& index) {
+  std::vector<Column> columns;
+  columns.reserve(index.columns.size());
+  auto expression = index.expressions.begin();
+  for (const auto& [column_index, order] : index.columns) {
+    columns.push_back(column_index == IndexColumn::kExpression
+                          ? Column{"expr", expression++->type}
+                          : Column{table.columns[column_index].name, table.columns[column_index].type});
+  }
+  return columns;
+}
+
+std::vector<std::string> format_index_columns(const Table& table, const Index& index) {
+  std::vector<std::string> texts;
+  auto expression_text = index.expression_texts.begin();
+  for (const auto& [column_index, order] : index.columns) {
+    if (column_index != IndexColumn::kExpression) {
+      texts.push_back(format_identifier(table.columns[column_index].name));
+      continue;
+    }
+    const bool is_call =
+        ParsedExpression(*expression_text).get_root().node_case == PG_QUERY__NODE__NODE_FUNC_CALL;
+    texts.push_back(is_call ? *expression_text : "((" + *expression_text + "))");
+    ++expression_text;
+  }
+  return texts;
+}
+
+std::string format_index(const Table& table, const Index& index, bool is_pretty) {
+  std::vector<std::string> columns = format_index_columns(table, index);
+  for (size_t position = 0; position < columns.size(); ++position) {
+    std::string& text = columns[position];
+    const SortOrder order = index.columns[position].order;
+    if (order.is_descending) text += " DESC";
+    if (order.has_nulls_first != order.is_descending)
+      text += order.has_nulls_first ? " NULLS FIRST" : " NULLS LAST";
+  }
+  const SearchPath path = is_pretty ? SearchPath() : SearchPath{std::vector<std::string>()};
+  std::string text = fmt::format(
+      "CREATE {}INDEX {} ON {}{} USING btree ({})", index.is_unique ? "UNIQUE " : "",
+      format_identifier(index.name), table.partition_key ? "ONLY " : "",
+      format_visible_name({table.schema, table.get_local_name()}, path), fmt::join(columns, ", "));
+  if (!index.included_columns.empty()) text += " INCLUDE " + format_columns(table, index.included_columns);
+  if (index.condition)
+    text += is_pretty ? " WHERE " + index.condition_text : " WHERE (" + index.condition_text + ")";
+  return text;
+}
+
+std::string format_constraint(const Table& table, const SystemConstraint& constraint, bool is_pretty,
+                              const Table* parent, const SearchPath& path) {
+  if (constraint.foreign_key != nullptr)
+    return parent == nullptr ? "" : format_foreign_key(table, *constraint.foreign_key, *parent, path);
+  if (const CheckConstraint* check = constraint.check) {
+    return fmt::format("CHECK ({}){}", is_pretty ? check->text : "(" + check->text + ")",
+                       check->is_valid ? "" : " NOT VALID");
+  }
+  return fmt::format("{} {}", constraint.index->is_primary ? "PRIMARY KEY" : "UNIQUE",
+                     format_columns(table, constraint.column_indexes));
+}
+
+}  // namespace redoguard::sql

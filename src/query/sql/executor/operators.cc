@@ -1,0 +1,165 @@
+// The dispatch of all operators, and those that have no file of their own.
+
+#include "query/sql/executor/operators.h"
+
+#include "query/sql/executor/partition_scan.h"
+#include "query/sql/executor/row_sorter.h"
+
+namespace redoguard::sql {
+namespace {
+
+constexpr size_t kMaxPrefetchedRowCount = 4096;
+constexpr size_t kMaxPrefetchedRowsSize = kMebibyte;
+
+// The indexes of the first row and after the last one that OFFSET and LIMIT select.
+std::pair<uint64_t, uint64_t> compute_row_range(Execution& execution, const Expression& offset_expression,
+                                                const Expression& limit_expression) {
+  const Value offset = execution.evaluate_expression(offset_expression);
+  const Value limit = execution.evaluate_expression(limit_expression);
+  if (!offset.is_null() && offset.get_integer() < 0)
+    throw_error(sqlstate::kInvalidRowCountInOffset, "OFFSET must not be negative");
+  if (!limit.is_null() && limit.get_integer() < 0)
+    throw_error(sqlstate::kInvalidRowCountInLimit, "LIMIT must not be negative");
+  const uint64_t begin = offset.is_null() ? 0 : offset.get_integer();
+  return {begin, limit.is_null() ? UINT64_MAX : begin + limit.get_integer()};
+}
+
+bool produce_rows(const OperatorRun& run, const FilterNode& filter) {
+  return run.run_input(
+      0, [&] { return !run.execution.evaluate_expression(filter.condition).is_true() || run.consume_row(); });
+}
+
+bool produce_rows(const OperatorRun& run, const ProjectNode& projection) {
+  Execution& execution = run.execution;
+  return run.run_input(0, [&] {
+    execution.add_cost(projection.values.size() * WorkMeter::kOperandCost);
+    Value* result = execution.buffers.row.data() + projection.first_register;
+    for (const Expression& value : projection.values) *result++ = execution.evaluate_expression(value);
+    return run.consume_row();
+  });
+}
+
+// Copies the next rows of `sorter`, and requests their large values. The result is empty at the end.
+std::vector<Bytes> prefetch_sorted_rows(Execution& execution, RowSorter& sorter, size_t value_count) {
+  LargeValueStore& large_values = execution.buffers.large_values;
+  std::vector<Bytes> rows;
+  for (size_t size = 0; rows.size() < kMaxPrefetchedRowCount && size < kMaxPrefetchedRowsSize &&
+                        (rows.empty() || !large_values.is_prefetch_full());) {
+    const std::optional<KeyedRow> sorted = sorter.read_next_row();
+    if (!sorted) break;
+    execution.start_row();
+    size += sorted->row.size();
+    ByteSpan row = rows.emplace_back(sorted->row);
+    for (size_t count = 0; count < value_count; ++count)
+      large_values.add_prefetched_value(take_row_value(row, *execution.row_arena));
+  }
+  large_values.prefetch_values();
+  return rows;
+}
+
+bool produce_rows(const OperatorRun& run, const SortNode& sort) {
+  Execution& execution = run.execution;
+  const auto [begin, end] = compute_row_range(execution, sort.offset, sort.limit);
+  RowSorter sorter(execution, "ORDER BY", end);
+  Bytes key;
+  bool has_lazy_values = false;
+  run.run_input(0, [&] {
+    key.clear();
+    append_sort_keys(execution, sort.keys, key);
+    sorter.add_row(key, [&](Bytes& row) {
+      for (const size_t index : sort.registers)
+        has_lazy_values |= execution.buffers.row[index].find_lazy_bytes() != nullptr;
+      append_registers(execution, sort.registers, row);
+    });
+    return true;
+  });
+  sorter.sort_rows();
+  // The values of the rows that OFFSET skips are not needed.
+  for (uint64_t index = 0; !has_lazy_values || index < begin; ++index) {
+    const std::optional<KeyedRow> sorted = sorter.read_next_row();
+    if (!sorted) return true;
+    if (!run.yield_row(sorted->row, sort.registers)) return false;
+  }
+  // The next batch is requested when the last one starts to be used.
+  const auto prefetch_rows = [&] { return prefetch_sorted_rows(execution, sorter, sort.registers.size()); };
+  for (std::vector<Bytes> next_rows = prefetch_rows(); !next_rows.empty();) {
+    for (const Bytes& row : std::exchange(next_rows, prefetch_rows())) {
+      if (!run.yield_row(row, sort.registers)) return false;
+    }
+  }
+  return true;
+}
+
+bool produce_rows(const OperatorRun& run, const LockNode& locking) {
+  return run.run_input(0, [&] {
+    for (const RowLock& lock : locking.locks) {
+      const Value key = run.execution.buffers.row[lock.row_key_register];
+      if (key.is_null()) continue;
+      const StoredRowKey row = lock.table->partition_key
+                                   ? split_partition_row_key(run.execution, key.get_bytes())
+                                   : StoredRowKey{*lock.table, 0, key.get_bytes()};
+      run.execution.record_row_lock(row.table, row.key, lock.strength);
+    }
+    return run.consume_row();
+  });
+}
+
+bool produce_rows(const OperatorRun& run, const LimitNode& limit) {
+  const auto range = compute_row_range(run.execution, limit.offset, limit.limit);
+  if (range.first == range.second) return true;
+  uint64_t row_count = 0;
+  bool needs_more_rows = true;
+  Bytes last_key;
+  run.run_input(0, [&] {
+    if (row_count++ < range.first) return true;
+    if (!limit.tie_keys.empty() && row_count >= range.second) {
+      Bytes key;
+      append_sort_keys(run.execution, limit.tie_keys, key);
+      if (row_count > range.second && key != last_key) return false;
+      last_key = std::move(key);
+    }
+    needs_more_rows = run.consume_row();
+    return needs_more_rows && (row_count < range.second || !limit.tie_keys.empty());
+  });
+  return needs_more_rows;
+}
+
+bool produce_rows(const OperatorRun& run, const MaterializeNode& materialization) {
+  RowSpool rows("the input of a statement that writes");
+  Bytes row;
+  run.run_input(0, [&] {
+    row.clear();
+    append_registers(run.execution, materialization.registers, row);
+    rows.add_row(row);
+    return true;
+  });
+  return run.yield_rows(rows, materialization.registers);
+}
+
+// Not inlined into the dispatch, whose stack frame would otherwise hold the variables of every operator.
+template <typename Operation>
+[[gnu::noinline]] bool run_operation(const OperatorRun& run, const Operation& operation) {
+  return produce_rows(run, operation);
+}
+
+bool dispatch_operator(const OperatorRun& run) {
+  return std::visit([&run](const auto& operation) { return run_operation(run, operation); },
+                    run.node.operation);
+}
+
+}  // namespace
+
+bool run_operator(Execution& execution, const PlanNode& node, RowConsumer consume_row) {
+  execution.add_cost(WorkMeter::kOperandCost);
+  if (execution.query != nullptr) execution.query->check_stack_depth();
+  if (execution.query == nullptr || execution.body.explain_mode != ExplainMode::kAnalyze)
+    return dispatch_operator({execution, node, consume_row});
+  OperatorStatistics& statistics = execution.query->statistics[node.id];
+  ++statistics.run_count;
+  return dispatch_operator({execution, node, [&] {
+                              ++statistics.row_count;
+                              return consume_row();
+                            }});
+}
+
+}  // namespace redoguard::sql

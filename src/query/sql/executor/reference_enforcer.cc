@@ -1,0 +1,200 @@
+#include "query/sql/executor/reference_enforcer.h"
+
+#include <algorithm>
+
+#include "query/sql/table/partition_bounds.h"
+#include "query/sql/types/text.h"
+#include "query/sql/types/value_codec.h"
+
+namespace redoguard::sql {
+namespace {
+
+std::string quote_table_name(const Table& table) {
+  return quote_identifier(table.schema) + '.' + quote_identifier(table.get_local_name());
+}
+
+// Such as "a = $1" for each referencing column. `make_value` gets the position of the column in the key.
+std::vector<std::string> list_equations(const Reference& reference,
+                                        absl::FunctionRef<std::string(size_t)> make_value) {
+  std::vector<std::string> equations;
+  equations.reserve(reference.key.columns.size());
+  for (const size_t index : reference.key.columns)
+    equations.push_back(quote_identifier(reference.child.columns[index].name) + " = " +
+                        make_value(equations.size()));
+  return equations;
+}
+
+// `values` are those of Table::referenced_columns.
+std::vector<Value> select_key_values(const Reference& reference, std::span<const Value> values) {
+  const std::vector<size_t>& columns = reference.parent.referenced_columns;
+  std::vector<Value> selected;
+  selected.reserve(reference.key.parent_columns.size());
+  for (const size_t index : reference.key.parent_columns)
+    selected.push_back(values[std::ranges::find(columns, index) - columns.begin()]);
+  return selected;
+}
+
+}  // namespace
+
+ReferenceEnforcer::ReferenceEnforcer(ExecutionBuffers& buffers, const RunContext& run,
+                                     ExecutionContext& context, StatementRunner run_statement)
+    : buffers_(buffers), run_(run), context_(context), run_statement_(run_statement) {
+  if (buffers.reference_plans == nullptr) buffers.reference_plans = std::make_unique<PlanCache>();
+  buffers.used_reference_plans.clear();
+}
+
+const Table* ReferenceEnforcer::find_table(const std::string& name) {
+  for (const auto& table : tables_) {
+    if (table->name == name) return table.get();
+  }
+  std::shared_ptr<const Table> table = buffers_.reference_plans->find_table(name, run_);
+  if (table != nullptr) return tables_.emplace_back(std::move(table)).get();
+  if (run_.control.is_incomplete()) return nullptr;
+  throw_error(sqlstate::kDataCorrupted, "the table \"{}\" of a foreign key does not exist", name);
+}
+
+void ReferenceEnforcer::process_events(const Plan& statement_plan) {
+  is_copy_ = statement_plan.kind == StatementKind::kCopyFrom;
+  while (!buffers_.references.is_empty()) {
+    for (const ReferenceEvent& event : buffers_.references.take_events()) {
+      if (context_.session != nullptr) context_.session->check_for_interrupt();
+      if (event.key == nullptr) {
+        process_parent_change(event);
+      } else if (const Table* parent = find_table(event.key->parent_table)) {
+        const std::vector<size_t>& columns = event.key->columns;
+        check_key({*event.table, *event.key, *parent},
+                  {*event.table, columns, decode_columns(*event.table, columns, event.new_values)}, false,
+                  true);
+      }
+    }
+  }
+}
+
+void ReferenceEnforcer::run_deferred_check(const DeferredCheck& check) {
+  const Table* child = find_table(check.child_table);
+  if (child == nullptr) return;
+  const auto key = std::ranges::find(child->foreign_keys, check.key_name, &ForeignKey::name);
+  const Table* parent = key == child->foreign_keys.end() ? nullptr : find_table(key->parent_table);
+  if (parent == nullptr) return;
+  const Table& table = check.is_parent_change ? *parent : *child;
+  const std::vector<size_t>& columns = check.is_parent_change ? key->parent_columns : key->columns;
+  check_key({*child, *key, *parent}, {table, columns, decode_columns(table, columns, check.values)},
+            check.is_parent_change, false);
+}
+
+void ReferenceEnforcer::process_parent_change(const ReferenceEvent& event) {
+  // Foreign keys reference the parent of a partition, which has the same referenced columns.
+  const Table* table =
+      event.table->partition ? find_table(event.table->partition->parent_table) : event.table;
+  if (table == nullptr) return;
+  const Table& parent = *table;
+  const std::vector<Value> old_values = decode_columns(parent, parent.referenced_columns, event.old_values);
+  for (const std::string& name : parent.referencing_tables) {
+    const Table* child = find_table(name);
+    if (child == nullptr) continue;
+    for (const ForeignKey& key : child->foreign_keys) {
+      if (key.parent_table != parent.name || !key.parent_constraint.empty()) continue;
+      const Reference reference{*child, key, parent};
+      const KeyValues old_key{parent, key.parent_columns, select_key_values(reference, old_values)};
+      if (std::ranges::any_of(old_key.values, &Value::is_null)) continue;
+      if (event.new_values.empty()) {
+        apply_action(reference, old_key, nullptr);
+        continue;
+      }
+      const KeyValues new_key{
+          parent, key.parent_columns,
+          select_key_values(reference, decode_columns(parent, parent.referenced_columns, event.new_values))};
+      if (new_key.encode_values() != old_key.encode_values()) apply_action(reference, old_key, &new_key);
+    }
+  }
+}
+
+void ReferenceEnforcer::apply_action(const Reference& reference, const KeyValues& old_key,
+                                     const KeyValues* new_key) {
+  const ReferentialAction action =
+      new_key == nullptr ? reference.key.delete_action : reference.key.update_action;
+  if (action == ReferentialAction::kNoAction) return check_key(reference, old_key, true, true);
+  if (action == ReferentialAction::kRestrict) return require_no_child(reference, old_key, true);
+  const std::string table_name = quote_table_name(reference.child);
+  const bool cascades = action == ReferentialAction::kCascade;
+  if (cascades && new_key == nullptr) {
+    run_on_children(reference, "DELETE FROM " + table_name, old_key);
+    return;
+  }
+  const std::vector<std::string> assignments = list_equations(reference, [&](size_t position) -> std::string {
+    if (cascades) return fmt::format("${}", old_key.values.size() + position + 1);
+    return action == ReferentialAction::kSetNull ? "NULL" : "DEFAULT";
+  });
+  run_on_children(reference, fmt::format("UPDATE {} SET {}", table_name, fmt::join(assignments, ", ")),
+                  old_key, cascades ? new_key : nullptr);
+  // The default may be the removed key.
+  if (action == ReferentialAction::kSetDefault) check_key(reference, old_key, true, false);
+}
+
+void ReferenceEnforcer::check_key(const Reference& reference, const KeyValues& key, bool is_parent_change,
+                                  bool can_defer) {
+  run_.control.count_work(1);
+  buffers_.store.attach_run(run_);
+  // A missing page of the parent must not start a scan of the child.
+  if (has_parent_row(buffers_.store, reference.parent, reference.key, key.values) ||
+      run_.control.is_incomplete())
+    return;
+  // A later batch of a COPY may have the parent row.
+  const bool is_deferred = reference.key.is_initially_deferred ||
+                           (is_copy_ && (reference.child.name == reference.parent.name ||
+                                         are_parent_and_partition(reference.child, reference.parent)));
+  if (!can_defer || !is_deferred) return require_no_child(reference, key, is_parent_change);
+  if (context_.deferred_checks == nullptr) return;
+  context_.deferred_checks->push_back(
+      {reference.child.name, reference.key.name, key.encode_values(), is_parent_change});
+  check_work_memory(context_.deferred_checks->size() * sizeof(DeferredCheck),
+                    "the deferred foreign key checks");
+}
+
+void ReferenceEnforcer::require_no_child(const Reference& reference, const KeyValues& key,
+                                         bool is_parent_change) {
+  if (run_on_children(reference, "SELECT 1 FROM " + quote_table_name(reference.child), key, nullptr,
+                      "LIMIT 1") == 0 ||
+      run_.control.is_incomplete())
+    return;
+  throw is_parent_change ? make_remaining_child_error(reference, key.values, context_.time_zone)
+                         : make_missing_parent_error(reference, key.values, context_.time_zone);
+}
+
+uint64_t ReferenceEnforcer::run_on_children(const Reference& reference, std::string_view command,
+                                            const KeyValues& key, const KeyValues* new_key,
+                                            std::string_view suffix) {
+  std::vector<TypeId> types;
+  std::vector<Value> values;
+  for (const KeyValues* part : {&key, new_key}) {
+    if (part == nullptr) continue;
+    for (const size_t index : part->column_indexes) types.push_back(part->table.columns[index].type.id);
+    values.insert(values.end(), part->values.begin(), part->values.end());
+  }
+  // A parameter of an enum type is passed as its label.
+  std::vector<TypeId> declared_types = types;
+  std::ranges::replace(declared_types, TypeId::kEnum, TypeId::kUnspecified);
+  const std::vector<std::string> conditions =
+      list_equations(reference, [](size_t position) { return fmt::format("${}", position + 1); });
+  const PlanPointer plan = buffers_.reference_plans->get_plan(
+      fmt::format("{} WHERE {} {}", command, fmt::join(conditions, " AND "), suffix), declared_types, run_);
+  if (plan->random_call_count > 0) throw_unsupported("SET DEFAULT with a random default");
+  buffers_.used_reference_plans.insert(plan);
+  Bytes parameters;
+  for (size_t index = 0; index < values.size(); ++index) {
+    const bool is_label = types[index] == TypeId::kEnum && !values[index].is_null();
+    const std::string label = is_label ? format_value(TypeId::kEnum, values[index], {}) : "";
+    append_stored_value(plan->parameter_types[index], is_label ? Value::make_bytes(label) : values[index],
+                        parameters);
+  }
+  return run_statement_(*plan, parameters);
+}
+
+Bytes ReferenceEnforcer::KeyValues::encode_values() const {
+  Bytes bytes;
+  for (size_t position = 0; position < values.size(); ++position)
+    append_encoded_value(table.columns[column_indexes[position]].type.id, values[position], bytes);
+  return bytes;
+}
+
+}  // namespace redoguard::sql

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "query/sql/executor/execution.h"
+#include "query/sql/table/foreign_key.h"
+
+namespace redoguard::sql {
+
+// Enforces foreign keys after a statement. A key is violated if a child row has it and no parent row does,
+// whatever the order of their changes. Child rows are found and changed by generated statements.
+class ReferenceEnforcer {
+ public:
+  // Runs one statement, and leaves its events in the queue.
+  using StatementRunner = absl::FunctionRef<uint64_t(const Plan& plan, ByteSpan parameters)>;
+
+  ReferenceEnforcer(ExecutionBuffers& buffers, const RunContext& run, ExecutionContext& context,
+                    StatementRunner run_statement);
+
+  // Also those that the referential actions add. `statement_plan` has caused the first events.
+  void process_events(const Plan& statement_plan);
+  void run_deferred_check(const DeferredCheck& check);
+
+ private:
+  // The values of a key, with the types of the side that has changed.
+  struct KeyValues {
+    [[nodiscard]] Bytes encode_values() const;
+
+    const Table& table;
+    std::span<const size_t> column_indexes;
+    std::vector<Value> values;
+  };
+
+  [[nodiscard]] const Table* find_table(const std::string& name);
+  void process_parent_change(const ReferenceEvent& event);
+  // `new_key` is nullptr for a deleted row.
+  void apply_action(const Reference& reference, const KeyValues& old_key, const KeyValues* new_key);
+  void check_key(const Reference& reference, const KeyValues& key, bool is_parent_change, bool can_defer);
+  void require_no_child(const Reference& reference, const KeyValues& key, bool is_parent_change);
+  // Runs `command` WHERE the child has `key`, followed by `suffix`. The parameters of `new_key` come second.
+  uint64_t run_on_children(const Reference& reference, std::string_view command, const KeyValues& key,
+                           const KeyValues* new_key = nullptr, std::string_view suffix = {});
+
+  ExecutionBuffers& buffers_;
+  const RunContext& run_;
+  ExecutionContext& context_;
+  StatementRunner run_statement_;
+  bool is_copy_ = false;
+  std::vector<std::shared_ptr<const Table>> tables_;
+};
+
+}  // namespace redoguard::sql

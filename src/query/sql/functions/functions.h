@@ -1,0 +1,18 @@
+#pragma once
+
+// The built-in functions. Throws SqlError.
+
+#include "query/sql/functions/coercion.h"
+
+namespace redoguard::sql {
+
+// Whether the function calls SessionFunctions.
+[[nodiscard]] bool is_session_function(std::string_view name);
+[[nodiscard]] Expression make_function_call(TypeCoercer& coercer, std::string_view name,
+                                            std::vector<Expression> arguments);
+// Gives each call of a random function in `expression` the next sequence of the statement's RandomSource.
+void number_random_calls(Expression& expression, uint32_t& call_count);
+// Also true for the other volatile functions, such as nextval.
+[[nodiscard]] bool has_random_call(const Expression& expression);
+
+}  // namespace redoguard::sql

@@ -1,0 +1,175 @@
+// Regular expressions, SIMILAR TO, and the ESCAPE clause of LIKE.
+
+#include "query/sql/functions/function_registry.h"
+#include "query/sql/functions/regular_expression.h"
+#include "query/sql/types/array.h"
+#include "query/sql/types/text.h"
+
+namespace redoguard::sql {
+namespace {
+
+// The flags are the argument with `flags_index`, if there is one.
+RegexOptions read_regex_flags(const Call& call, size_t flags_index, bool allows_global = false) {
+  RegexOptions options;
+  for (const char flag : flags_index < call.arguments.size() ? call.get_bytes(flags_index) : "") {
+    if (flag == 'i' || flag == 'c') {
+      options.ignores_case = flag == 'i';
+    } else if (flag == 'n' || flag == 'm' || flag == 's') {
+      options.is_newline_sensitive = flag != 's';
+    } else if (flag == 'g' && allows_global) {
+      options.is_global = true;
+    } else if (std::string_view("bepqtwx").find(flag) != std::string_view::npos) {
+      throw_unsupported(fmt::format("the regular expression option {}", flag));
+    } else {
+      throw_error(sqlstate::kInvalidParameterValue, "invalid regular expression options: \"{}\"",
+                  abbreviate_text(call.get_bytes(flags_index)));
+    }
+  }
+  return options;
+}
+
+Value get_matched_text(const Call& call, RegexMatches::Range range) {
+  return range.offset == std::string::npos
+             ? Value()
+             : Value::make_bytes(call.get_bytes(0).substr(range.offset, range.size));
+}
+
+RegexMatches match_arguments(const Call& call, RegexOptions options) {
+  return find_regex_matches(call.get_bytes(0), call.get_bytes(1), options);
+}
+
+template <bool kIgnoresCase>
+Value call_regex_test(const Call& call) {
+  RegexOptions options = read_regex_flags(call, 2);
+  options.ignores_case |= kIgnoresCase;
+  options.needs_groups = false;
+  return Value::make_boolean(!match_arguments(call, options).ranges.empty());
+}
+
+template <bool kPrefersGroup>
+Value call_regex_substring(const Call& call) {
+  const RegexMatches matches = match_arguments(call, {.needs_groups = kPrefersGroup});
+  return matches.ranges.empty() ? Value()
+                                : get_matched_text(call, matches.ranges[matches.group_count > 0 ? 1 : 0]);
+}
+
+Value call_regex_match(const Call& call) {
+  const RegexMatches matches = match_arguments(call, read_regex_flags(call, 2));
+  if (matches.ranges.empty()) return {};
+  std::vector<Value> elements;
+  for (const RegexMatches::Range range : std::span(matches.ranges).subspan(matches.group_count > 0 ? 1 : 0))
+    elements.push_back(get_matched_text(call, range));
+  return make_array(TypeId::kText, elements, call.arena);
+}
+
+Value call_regex_count(const Call& call) {
+  return Value::make_integer(
+      std::ssize(match_arguments(call, {.is_global = true, .needs_groups = false}).ranges));
+}
+
+void append_replacement(const Call& call, std::span<const RegexMatches::Range> groups, Bytes& result) {
+  std::string_view rest = call.get_bytes(2);
+  call.context.add_cost(WorkMeter::kOperandCost * rest.size());
+  while (!rest.empty()) {
+    const char escaped = rest.size() > 1 && rest[0] == '\\' ? rest[1] : '\0';
+    const bool is_group = escaped == '&' || (escaped >= '1' && escaped <= '9');
+    if (const size_t index = escaped == '&' ? 0 : escaped - '0'; !is_group) {
+      result += rest[0];
+    } else if (index < groups.size()) {
+      check_value_size(result.append(get_matched_text(call, groups[index]).get_bytes()).size());
+    }
+    rest.remove_prefix(is_group || escaped == '\\' ? 2 : 1);
+  }
+}
+
+Value call_regex_replace(const Call& call) {
+  const RegexMatches matches = match_arguments(call, read_regex_flags(call, 3, true));
+  const ByteSpan text = call.get_bytes(0);
+  Bytes result;
+  size_t offset = 0;
+  for (size_t index = 0; index < matches.ranges.size(); index += 1 + matches.group_count) {
+    const std::span groups = std::span(matches.ranges).subspan(index, 1 + matches.group_count);
+    append_replacement(call, groups, result.append(text.substr(offset, groups[0].offset - offset)));
+    check_value_size(result.size());
+    offset = groups[0].offset + groups[0].size;
+  }
+  return call.arena.copy_bytes(result, text.substr(offset));
+}
+
+Value call_regex_split(const Call& call) {
+  RegexOptions options = read_regex_flags(call, 2);
+  options.is_global = true;
+  options.needs_groups = false;
+  const ByteSpan text = call.get_bytes(0);
+  std::vector<Value> parts;
+  size_t offset = 0;
+  for (const RegexMatches::Range match : match_arguments(call, options).ranges) {
+    if (match.size == 0 && (match.offset == offset || match.offset == text.size())) continue;
+    parts.push_back(Value::make_bytes(text.substr(offset, match.offset - offset)));
+    offset = match.offset + match.size;
+  }
+  parts.push_back(Value::make_bytes(text.substr(offset)));
+  return make_array(TypeId::kText, parts, call.arena);
+}
+
+// Calls `append_character` for each character of a pattern with an ESCAPE clause.
+void visit_pattern(const Call& call,
+                   absl::FunctionRef<void(std::string_view character, bool is_escaped)> append_character) {
+  const std::string_view escape = call.arguments.size() > 1 ? call.get_bytes(1) : "\\";
+  if (count_characters(escape) > 1) throw_error(sqlstate::kInvalidEscapeSequence, "invalid escape string");
+  for (std::string_view rest = call.get_bytes(0); !rest.empty();) {
+    call.context.add_cost(WorkMeter::kOperandCost);
+    const bool is_escaped = !escape.empty() && rest.starts_with(escape);
+    if (is_escaped) rest.remove_prefix(escape.size());
+    append_character(take_bytes(rest, get_character_prefix(rest, 1).size()), is_escaped);
+  }
+}
+
+Value call_like_escape(const Call& call) {
+  Bytes pattern;
+  visit_pattern(call, [&](std::string_view character, bool is_escaped) {
+    pattern.append(is_escaped || character == "\\" ? "\\" : "").append(character);
+  });
+  return call.arena.copy_bytes(pattern);
+}
+
+Value call_similar_escape(const Call& call) {
+  Bytes pattern = "^(?:";
+  bool is_in_bracket = false;
+  visit_pattern(call, [&](std::string_view character, bool is_escaped) {
+    if (is_escaped && character == "\"") throw_unsupported("a quoted part in SIMILAR TO");
+    if (is_escaped || character == "\\" || (!is_in_bracket && character.find_first_of(".^$") == 0)) {
+      pattern.append(character.empty() ? "" : "\\").append(character);
+    } else {
+      pattern.append(is_in_bracket      ? character
+                     : character == "%" ? ".*"
+                     : character == "_" ? "."
+                     : character == "(" ? "(?:"
+                                        : character);
+      is_in_bracket = character == "[" || (is_in_bracket && character != "]");
+    }
+  });
+  return call.arena.copy_bytes(pattern, ")$");
+}
+
+constexpr auto kPatternFunctions = std::to_array<FunctionDefinition>({
+    {"~(text, text) bool", call_regex_test<false>},
+    {"~(bpchar, text) bool", call_regex_test<false>},
+    {"~*(text, text) bool", call_regex_test<true>},
+    {"~*(bpchar, text) bool", call_regex_test<true>},
+    {"regexp_like(text, text, text?) bool", call_regex_test<false>},
+    {"substring(text, text) text", call_regex_substring<true>},
+    {"regexp_substr(text, text) text", call_regex_substring<false>},
+    {"regexp_match(text, text, text?) text[]", call_regex_match},
+    {"regexp_count(text, text) int4", call_regex_count},
+    {"regexp_replace(text, text, text, text?) text", call_regex_replace},
+    {"regexp_split_to_array(text, text, text?) text[]", call_regex_split},
+    {"like_escape(text, text) text", call_like_escape},
+    {"similar_to_escape(text, text?) text", call_similar_escape},
+});
+
+}  // namespace
+
+std::span<const FunctionDefinition> get_pattern_functions() { return kPatternFunctions; }
+
+}  // namespace redoguard::sql

@@ -1,0 +1,225 @@
+#include "query/sql/planner/planner.h"
+
+#include <algorithm>
+
+#include "query/sql/functions/constant_folding.h"
+#include "query/sql/functions/functions.h"
+#include "query/sql/planner/query_planner.h"
+#include "query/sql/table/partition_bounds.h"
+#include "query/sql/table/placement_stamps.h"
+
+namespace redoguard::sql {
+namespace {
+
+using enum ExpressionKind;
+
+// Moves the largest subexpressions that satisfy `predicate` into slots.
+void hoist_subexpressions(Planner& planner, Expression& expression, bool (*predicate)(const Expression&)) {
+  if (predicate(expression)) {
+    const size_t index = planner.plan.parameter_types.size() + planner.body.invariants.size();
+    planner.body.invariants.push_back(
+        std::exchange(expression, make_reference(kSlot, expression.type, index)));
+  }
+  for (Expression& argument : expression.arguments) hoist_subexpressions(planner, argument, predicate);
+}
+
+bool is_immutable_operation(const Expression& expression) {
+  return expression.is_immutable && expression.kind >= kCall;
+}
+
+void list_references(const Expression& expression, bool (*predicate)(const Expression&),
+                     std::set<size_t>& indexes) {
+  if (predicate(expression)) indexes.insert(expression.integer);
+  for (const Expression& argument : expression.arguments) list_references(argument, predicate, indexes);
+}
+
+bool is_slot(const Expression& expression) { return expression.kind == kSlot; }
+
+// Whether the operator can be part of a plan with Plan::is_simple.
+template <typename Operation>
+constexpr bool kIsSimpleOperation =
+    std::disjunction_v<std::is_same<Operation, ValuesNode>, std::is_same<Operation, TableScanNode>,
+                       std::is_same<Operation, FilterNode>, std::is_same<Operation, ProjectNode>,
+                       std::is_same<Operation, AggregateNode>, std::is_same<Operation, SortNode>,
+                       std::is_same<Operation, DistinctNode>, std::is_same<Operation, LockNode>,
+                       std::is_same<Operation, LimitNode>>;
+
+}  // namespace
+
+bool Planner::open_relation(const QualifiedName& name, Source& source) {
+  if (!open_table(name, source)) return false;
+  binder.access.add_table_read(*source.table);
+  return true;
+}
+
+bool Planner::open_table(const QualifiedName& name, Source& source) {
+  const auto known = known_tables_.find(name);
+  if (known == known_tables_.end()) throw TableRequired{name};
+  if (known->second == nullptr) return false;
+  source.table = known->second.get();
+  source.table_index = std::ranges::find(body.tables, known->second, &PlanTable::table) - body.tables.begin();
+  if (source.table_index == body.tables.size()) {
+    body.tables.push_back({known->second});
+    binder.add_enum_types(*source.table);
+    table_use_counts.push_back(0);
+    plan.memory_size += source.table->memory_size;
+  }
+  ++table_use_counts[source.table_index];
+  for (size_t index = 0; index < body.tables.size(); ++index) {
+    if (!are_parent_and_partition(*body.tables[index].table, *source.table)) continue;
+    ++table_use_counts[index];
+    ++table_use_counts[source.table_index];
+  }
+  // Planning visits the table's checks and copies its defaults.
+  add_current_cost(source.table->memory_size / WorkMeter::kOperandCost);
+  (source.table->is_replication_view ? plan.uses_session_functions : plan.reads_table) = true;
+  return true;
+}
+
+void Planner::open_write_target(const PgQuery__RangeVar& relation, Source& source) {
+  if (!open_table(get_relation_name(relation), source) || source.table->is_replication_view)
+    throw_unsupported(fmt::format("a change of the view {}", relation.relname));
+  if (relation.inh == 0 && source.table->partition_key) throw_unsupported("ONLY with a partitioned table");
+  // Its bounds are in the catalog, which only such a plan can read while it holds a row.
+  if (source.table->partition && source.table->partition->is_default) plan.is_simple = false;
+  binder.access.add_write_target(*source.table);
+}
+
+void Planner::bind_with_write(const Node& node, WithItem& item) {
+  if (plan.kind == StatementKind::kCopyTo) throw_unsupported("COPY of a statement that writes");
+  plan.kind = StatementKind::kUpdate;
+  BoundWrite write = bind_write(*this, node);
+  WriteTarget& target =
+      std::visit([](auto& operation) -> WriteTarget& { return operation.target; }, write.operation);
+  for (NamedExpression& column : write.returning) {
+    binder.resolve_untyped(column.expression);
+    item.column_names.push_back(column.name);
+    item.column_types.push_back(column.expression.type);
+    target.returning.push_back(std::move(column.expression));
+  }
+  item.returns_rows = target.returns_rows;
+  item.write_index = with_writes.size();
+  write.with_item = &item;
+  with_writes.push_back(std::move(write));
+}
+
+std::vector<Expression> Planner::set_result_columns(std::vector<NamedExpression> targets) {
+  plan.returns_rows = true;
+  std::vector<Expression> expressions;
+  for (NamedExpression& target : targets) {
+    binder.convert_result(expressions.size(), target.expression);
+    plan.columns.push_back({std::move(target.name), target.expression.type});
+    expressions.push_back(std::move(target.expression));
+  }
+  return expressions;
+}
+
+void Planner::finish_binding() {
+  plan.parameter_types = binder.get_parameter_types();
+  body.subqueries.resize(binder.subqueries.size());
+  for (const BoundWrite& write : with_writes) mark_changed_table(*this, write);
+  for (WithItem& item : binder.with_items) {
+    if (item.query) item.estimated_row_count = estimate_row_count(*item.query);
+  }
+}
+
+void Planner::hoist_invariants(Expression& expression) {
+  // Hoisting and key conditions add up to one node per node.
+  const size_t size = measure_expression(expression);
+  add_current_cost(size / WorkMeter::kOperandCost);
+  plan.memory_size += 2 * size;
+  number_random_calls(expression, plan.random_call_count);
+  hoist_subexpressions(*this, expression, is_literal_conversion);
+  if (has_immutable_condition(expression)) {
+    body.invariants.push_back(expression);
+  } else {
+    hoist_subexpressions(*this, expression, is_immutable_operation);
+  }
+  simplify_expression(expression);
+}
+
+void Planner::plan_subqueries(const Expression& expression) {
+  if (binder.subqueries.empty()) return;
+  std::set<size_t> indexes;
+  list_references(expression, is_subquery, indexes);
+  for (const size_t index : indexes) {
+    Subquery& subquery = binder.subqueries[index];
+    if (std::exchange(subquery.is_planned, true)) continue;
+    RegisterSet required;
+    for (Expression& value : subquery.test.values) {
+      hoist_invariants(value);
+      add_registers(value, required);
+    }
+    PlanNode root = plan_query(*this, subquery.query, required);
+    body.subqueries[index] = {std::move(subquery.test), std::move(root)};
+  }
+}
+
+void Planner::prepare_expression(Expression& expression) {
+  hoist_invariants(expression);
+  list_references(expression, is_slot, operator_slots);
+  plan_subqueries(expression);
+}
+
+PlanNode Planner::make_node(PlanNode::Operation operation) {
+  plan.memory_size += sizeof(PlanNode);
+  plan.is_simple &= std::visit(
+      []<typename Operation>(const Operation&) { return kIsSimpleOperation<Operation>; }, operation);
+  plan.uses_session_functions |= std::holds_alternative<SystemScanNode>(operation);
+  if (const auto* filter = std::get_if<FilterNode>(&operation))
+    list_references(filter->condition, is_slot, operator_slots);
+  return {body.node_count++, std::move(operation)};
+}
+
+PlanNode Planner::make_node(PlanNode::Operation operation, PlanNode input) {
+  PlanNode node = make_node(std::move(operation));
+  node.inputs.push_back(std::move(input));
+  return node;
+}
+
+void Planner::record_scan(const RowSource& source) {
+  body.has_range_scan |= !source.has_unique_keys;
+  if (source.table->partition_key) plan.is_simple = false;
+  plan.key_tree_stamp =
+      source.index != nullptr && !source.table->partition_key ? source.index->tree.stamp : 0;
+}
+
+void Planner::add_plan_size(size_t size) {
+  add_current_cost(size);
+  plan.memory_size += size;
+  check_work_memory(added_size_ += size, "planning");
+}
+
+void Planner::finish_planning() {
+  for (BoundWrite& write : with_writes) {
+    const WithItem& item = *write.with_item;
+    body.writes.push_back({item.name, plan_write(*this, std::move(write)), item.reference_count > 0});
+  }
+  body.system_operations = binder.take_operations();
+  body.register_count = binder.get_register_count();
+  plan.is_simple &= binder.subqueries.empty() && binder.with_items.empty() &&
+                    body.system_operations.empty() && body.explain_mode == ExplainMode::kNone;
+  plan.reads_table |= binder.reads_schema();
+  if (!binder.functions.empty() || binder.is_in_routine()) body.enum_types = binder.get_enum_types();
+  if (!binder.functions.empty()) {
+    for (const StoredFunction& function : binder.functions)
+      plan.memory_size += 64 * function.record.body.size();
+    body.functions = std::move(binder.functions);
+    body.routine_cache = std::make_shared<RoutineCache>();
+    plan.is_simple = false;
+    plan.calls_stored_function = plan.reads_table = true;
+    plan.random_call_count = std::max<uint32_t>(plan.random_call_count, 1);
+  }
+  plan.uses_session_functions |= binder.uses_session_functions() || !body.system_operations.empty();
+  if (plan.uses_session_functions && plan.kind != StatementKind::kSelect &&
+      plan.kind != StatementKind::kCopyTo)
+    throw_unsupported("a session function or the system catalog in a statement that writes");
+  for (const PlanTable& used : body.tables) {
+    if (plan.tree != TreeId{}) break;
+    plan.tree = used.table->tree;
+    plan.definition_stamp = used.table->definition_stamp;
+    if (plan.key_tree_stamp == 0) plan.key_tree_stamp = get_placement_stamp(*used.table);
+  }
+}
+
+}  // namespace redoguard::sql

@@ -1,0 +1,334 @@
+// Plans the items of FROM one by one.
+
+#include <algorithm>
+
+#include "query/sql/functions/functions.h"
+#include "query/sql/planner/query_planner.h"
+
+namespace redoguard::sql {
+namespace {
+
+constexpr double kAssumedFunctionRowCount = 100;
+
+void shift_registers(Expression& expression, int64_t distance) {
+  if (expression.kind == ExpressionKind::kColumn) expression.integer += distance;
+  for (Expression& argument : expression.arguments) shift_registers(argument, distance);
+}
+
+void shift_key_conditions(RowSource& source, int64_t distance) {
+  for (std::vector<Expression>& values : source.key_values) {
+    for (Expression& value : values) shift_registers(value, distance);
+  }
+  for (KeyBound& bound : source.bounds) shift_registers(bound.value, distance);
+}
+
+// Marks the subexpressions that have one value during a scan of `columns`.
+void mark_scan_invariants(Expression& expression, RegisterRange columns) {
+  if (expression.is_invariant) return;
+  for (Expression& argument : expression.arguments) mark_scan_invariants(argument, columns);
+  expression.is_invariant = expression.kind == ExpressionKind::kColumn
+                                ? !columns.contains(expression.integer)
+                                : expression.kind != ExpressionKind::kLetOperand &&
+                                      std::ranges::all_of(expression.arguments, &Expression::is_invariant) &&
+                                      !has_random_call(expression);
+}
+
+void choose_decoded_columns(const RegisterSet& required, RegisterRange columns, RowSource& source) {
+  source.reads_key = false;
+  source.value_column_count = 0;
+  for (const size_t index : select_registers(required, columns)) {
+    if (source.table->columns[index - columns.begin].is_in_value) {
+      source.value_column_count = index - columns.begin + 1;
+    } else {
+      source.reads_key = true;
+    }
+  }
+}
+
+std::string get_relation_label(const Source& source) {
+  return source.alias.empty() ? source.name : source.name + " " + source.alias;
+}
+
+JoinPlan plan_table(Planner& planner, const Source& source, std::vector<Expression> conjuncts,
+                    RegisterSet required, const RequestedOrder& order) {
+  TableScanNode scan;
+  // The previous versions of changed rows follow the other rows.
+  const bool reads_changed_rows = planner.body.tables[source.table_index].retains_changed_rows;
+  if (reads_changed_rows) scan.complete_filter = join_conjuncts(conjuncts);
+  TablePath path =
+      choose_table_path(source, std::move(conjuncts), reads_changed_rows ? RequestedOrder() : order);
+  scan.source = std::move(path.source);
+  if (scan.source.filter) add_registers(*scan.source.filter, required);
+  choose_decoded_columns(required, source.columns, scan.source);
+  if (required.contains(*source.row_key_register)) scan.row_key_register = source.row_key_register;
+  planner.record_scan(scan.source);
+  PlanNode node = planner.make_node(std::move(scan));
+  node.relation_name = get_relation_label(source);
+  // The scan must not see what the functions of the statement write.
+  if (planner.binder.call_effect >= CallEffect::kWrites)
+    node = planner.make_node(MaterializeNode{select_registers(required, source.registers)}, std::move(node));
+  return {std::move(node), path.is_ordered};
+}
+
+// Adds a condition on the outputs of `query` to its WHERE, if that gives the same rows.
+bool push_into_query(Expression conjunct, Query& query) {
+  if (query.offset.kind != ExpressionKind::kNull || query.limit.kind != ExpressionKind::kNull ||
+      !query.windows.empty() || !query.set_functions.empty() || !query.distinct_keys.empty())
+    return false;
+  substitute_registers(conjunct, [&query](size_t index) {
+    return query.outputs.contains(index) ? &query.targets[index - query.outputs.begin] : nullptr;
+  });
+  if (has_subquery(conjunct) || has_random_call(conjunct) || contains_kind(conjunct, ExpressionKind::kLet))
+    return false;
+  if (const std::optional<Grouping>& grouping = query.grouping) {
+    if (grouping->keys.empty() || grouping->sets.size() > 1) return false;
+    for (const size_t index : select_registers(list_registers(conjunct), query.registers)) {
+      // Equal numerics and intervals can have different text forms.
+      if (std::ranges::none_of(grouping->keys, [index](const GroupKey& key) {
+            return key.result_register == index && key.value.kind == ExpressionKind::kColumn &&
+                   std::cmp_equal(key.value.integer, index) && key.value.type.id != TypeId::kNumeric &&
+                   key.value.type.id != TypeId::kInterval;
+          }))
+        return false;
+    }
+  }
+  add_conjunct(std::move(conjunct), query.filter);
+  return true;
+}
+
+// Applies `conjuncts`, which read `columns`, to one branch of a source.
+PlanNode plan_branch(Planner& planner, Query& query, std::vector<Expression> row, RegisterRange columns,
+                     std::span<const Expression> conjuncts, RegisterSet required) {
+  constexpr size_t kMaxPushedSize = 64 * kKibibyte;
+  size_t target_size = 0;
+  for (const Expression& target : query.targets)
+    target_size = std::max(target_size, measure_expression(target));
+  std::vector<Expression> filters;
+  for (const Expression& conjunct : conjuncts) {
+    Expression pushed = conjunct;
+    substitute_registers(pushed, [&](size_t index) {
+      return columns.contains(index) ? &row[index - columns.begin] : nullptr;
+    });
+    const size_t size = measure_expression(pushed);
+    planner.add_plan_size(size);
+    // Substitution multiplies the sizes at each level of nesting.
+    const bool is_small =
+        target_size == sizeof(Expression) || size / sizeof(Expression) * target_size <= kMaxPushedSize;
+    if (is_small && push_into_query(std::move(pushed), query)) continue;
+    add_registers(filters.emplace_back(conjunct), required);
+  }
+  RegisterSet required_outputs;
+  for (size_t index = 0; index < row.size(); ++index) {
+    if (!required.contains(columns.begin + index)) row[index] = {};
+    planner.prepare_expression(row[index]);
+    add_registers(row[index], required_outputs);
+  }
+  PlanNode node = plan_query(planner, query, required_outputs);
+  return add_filter(planner, planner.make_node(ProjectNode{std::move(row), columns.begin}, std::move(node)),
+                    std::move(filters));
+}
+
+PlanNode plan_queries(Planner& planner, Source& source, std::vector<Expression> conjuncts,
+                      RegisterSet required) {
+  const bool is_union = source.set_operator == SetOperator::kUnion;
+  const bool is_concatenation = is_union && source.keeps_duplicates && !source.working_table_id;
+  std::vector<SortKey> keys;
+  for (size_t index = 0; !is_concatenation && index < source.columns.size(); ++index) {
+    keys.push_back(
+        {make_reference(ExpressionKind::kColumn, source.rows[0][index].type, source.columns.begin + index)});
+    required.insert(source.columns.begin + index);
+  }
+  std::vector<PlanNode> inputs;
+  inputs.reserve(source.queries.size());
+  for (size_t index = 0; index < source.queries.size(); ++index) {
+    inputs.push_back(
+        plan_branch(planner, source.queries[index], std::move(source.rows[index]), source.columns,
+                    std::span(conjuncts).first(is_concatenation ? conjuncts.size() : 0), required));
+  }
+  PlanNode node = inputs.size() == 1 ? std::move(inputs[0]) : planner.make_node(AppendNode{});
+  if (inputs.size() > 1) node.inputs = std::move(inputs);
+  if (is_concatenation) return node;
+  if (source.working_table_id) {
+    node.operation =
+        RecursiveUnionNode{*source.working_table_id, source.columns,
+                           source.keeps_duplicates ? std::nullopt : std::optional(std::move(keys))};
+  } else if (is_union) {
+    RegisterSet registers;
+    for (const SortKey& key : keys) add_registers(key.value, registers);
+    node = planner.make_node(DistinctNode{std::move(keys), select_registers(registers, source.columns)},
+                             std::move(node));
+  } else {
+    node.operation = SetOperationNode{source.set_operator == SetOperator::kIntersect, source.keeps_duplicates,
+                                      std::move(keys), source.columns};
+  }
+  return add_filter(planner, std::move(node), std::move(conjuncts));
+}
+
+PlanNode plan_with_item(Planner& planner, const Source& source, std::vector<Expression> conjuncts,
+                        RegisterSet required) {
+  WithItem& item = *source.with_item;
+  if (item.query && item.reference_count == 1 && !item.requires_materialization && !item.query->is_volatile) {
+    Query* query = &*item.query;
+    std::vector<Expression> row;
+    row.reserve(query->names.size());
+    for (size_t index = 0; index < query->names.size(); ++index) row.push_back(query->make_output(index));
+    return plan_branch(planner, *query, std::move(row), source.columns, conjuncts, std::move(required));
+  }
+  if (item.query && !item.plan_index) {
+    const bool is_correlated = !item.query->outer_registers.empty();
+    if (is_correlated && item.query->is_volatile && item.reference_count > 1)
+      throw_unsupported("a correlated and volatile WITH query with several references");
+    QueryPlan plan = plan_results(planner, *item.query);
+    item.plan_index = planner.body.shared_queries.size();
+    planner.body.shared_queries.push_back({item.name, std::move(plan), is_correlated});
+  }
+  PlanNode node = planner.make_node(
+      WithScanNode{!item.query, item.query ? *item.plan_index : *item.write_index, source.columns});
+  node.relation_name = item.name;
+  return add_filter(planner, std::move(node), std::move(conjuncts));
+}
+
+PlanNode plan_full_join(Planner& planner, Source& source, RegisterSet required) {
+  const std::span sides(source.joined_sources);
+  FullJoinNode join{.left_registers = sides[0].registers, .right_registers = sides[1].registers};
+  std::vector<Expression> conjuncts;
+  if (source.condition) {
+    planner.prepare_expression(*source.condition);
+    add_registers(*source.condition, required);
+    append_conjuncts(std::move(*source.condition), conjuncts);
+  }
+  join.keys = take_hash_keys(conjuncts, join.right_registers);
+  join.condition = join_conjuncts(std::move(conjuncts));
+  join.right_saved_registers = select_registers(required, join.right_registers);
+  PlanNode node = planner.make_node(std::move(join), plan_join(planner, {sides.first(1), {}, required}).root);
+  node.inputs.push_back(plan_join(planner, {sides.last(1), {}, required}).root);
+  return node;
+}
+
+PlanNode plan_functions(Planner& planner, Source& source) {
+  PlanNode node = planner.make_node(ValuesNode{{{}}});
+  for (SetFunction& function : source.functions)
+    visit_expressions(function,
+                      [&planner](Expression& expression) { planner.prepare_expression(expression); });
+  if (!source.functions.empty())
+    node = planner.make_node(ProjectSetNode{std::move(source.functions), source.ordinality_register},
+                             std::move(node));
+  return planner.make_node(ProjectNode{std::move(source.rows[0]), source.columns.begin}, std::move(node));
+}
+
+// For the kinds that cannot use a condition.
+PlanNode plan_unfiltered_source(Planner& planner, Source& source, RegisterSet required) {
+  for (std::vector<Expression>& row : source.rows) {
+    for (Expression& value : row) planner.prepare_expression(value);
+  }
+  switch (source.kind) {
+    case SourceKind::kSystemRelation:
+      planner.plan.reads_table |= source.relation->reads_schema;
+      return planner.make_node(
+          SystemScanNode{source.relation, select_registers(required, source.columns), source.columns});
+    case SourceKind::kTable:
+      return planner.make_node(ReplicationScanNode{source.columns.begin});
+    case SourceKind::kStoredFunction:
+      planner.prepare_expression(*source.function_call);
+      return planner.make_node(FunctionScanNode{std::move(*source.function_call), source.columns,
+                                                source.ordinality_register.has_value()});
+    case SourceKind::kValues:
+      return planner.make_node(ValuesNode{std::move(source.rows), source.columns.begin});
+    case SourceKind::kFunctions:
+      return plan_functions(planner, source);
+    case SourceKind::kWorkingTable:
+      return planner.make_node(WorkingTableNode{*source.working_table_id, source.columns});
+    default:
+      return plan_full_join(planner, source, std::move(required));
+  }
+}
+
+}  // namespace
+
+// The key planner sees the columns of the table from index 0.
+TablePath choose_table_path(const Source& source, std::vector<Expression> conjuncts,
+                            const RequestedOrder& order) {
+  const auto first_register = static_cast<int64_t>(source.columns.begin);
+  TablePath path{{.filter = join_conjuncts(std::move(conjuncts))}};
+  RowSource& rows = path.source;
+  if (rows.filter) {
+    mark_scan_invariants(*rows.filter, source.columns);
+    shift_registers(*rows.filter, -first_register);
+  }
+  std::deque<Expression> order_values;
+  RequestedOrder shifted_order = order;
+  // The key planner ignores the keys after a unique one, which is wrong if other sources multiply the rows.
+  if (std::ranges::any_of(order.keys, [&source](const auto& key) {
+        const RegisterSet registers = list_registers(*key.first);
+        return select_registers(registers, source.columns).size() < registers.size();
+      }))
+    shifted_order = {};
+  for (auto& [value, sort_order] : shifted_order.keys) {
+    shift_registers(order_values.emplace_back(*value), -first_register);
+    value = &order_values.back();
+  }
+  path.is_ordered = choose_access_path(*source.table, shifted_order, rows);
+  if (rows.filter) shift_registers(*rows.filter, first_register);
+  shift_key_conditions(rows, first_register);
+  if (rows.partition_conditions) shift_key_conditions(*rows.partition_conditions, first_register);
+  rows.table = source.table;
+  rows.table_index = source.table_index;
+  rows.first_register = source.columns.begin;
+  return path;
+}
+
+JoinPlan plan_source(Planner& planner, Source& source, std::vector<Expression> conjuncts,
+                     RegisterSet required, const RequestedOrder& order) {
+  if (source.kind == SourceKind::kQueries)
+    return {plan_queries(planner, source, std::move(conjuncts), std::move(required))};
+  if (source.kind == SourceKind::kWithItem)
+    return {plan_with_item(planner, source, std::move(conjuncts), std::move(required))};
+  if (source.kind == SourceKind::kTable && !source.table->is_replication_view)
+    return plan_table(planner, source, std::move(conjuncts), std::move(required), order);
+  for (const Expression& conjunct : conjuncts) add_registers(conjunct, required);
+  PlanNode node = plan_unfiltered_source(planner, source, std::move(required));
+  node.relation_name = get_relation_label(source);
+  return {add_filter(planner, std::move(node), std::move(conjuncts))};
+}
+
+double estimate_row_count(const Source& source) {
+  double row_count = 0;
+  switch (source.kind) {
+    case SourceKind::kTable:
+      return kAssumedRowCount;
+    case SourceKind::kSystemRelation:
+      return source.relation->add_rows == nullptr ? 0 : kAssumedFunctionRowCount;
+    case SourceKind::kValues:
+      return static_cast<double>(source.rows.size());
+    case SourceKind::kFunctions:
+      return source.functions.empty() ? 1 : kAssumedFunctionRowCount;
+    case SourceKind::kQueries:
+      for (const Query& query : source.queries) row_count += estimate_row_count(query);
+      return source.working_table_id ? row_count + kAssumedFunctionRowCount : row_count;
+    case SourceKind::kJoin:
+      for (const Source& side : source.joined_sources) row_count += std::max(1.0, estimate_row_count(side));
+      return row_count;
+    case SourceKind::kWithItem:
+      return source.with_item->estimated_row_count;
+    default:
+      return kAssumedFunctionRowCount;
+  }
+}
+
+double estimate_row_count(const Query& query) {
+  constexpr double kReduction = 10;
+  double row_count = query.sources.empty() ? 1 : 0;
+  for (const Source& source : query.sources) row_count += std::max(1.0, estimate_row_count(source));
+  const double min_row_count = std::min(row_count, 2.0);
+  if (query.filter) row_count /= kReduction;
+  if (query.grouping || !query.distinct_keys.empty()) row_count /= kReduction * kReduction;
+  row_count = std::max(row_count, min_row_count);
+  if (query.grouping && (query.grouping->keys.empty() || query.grouping->sets.size() > 1))
+    row_count =
+        (query.grouping->keys.empty() ? 1 : row_count) * static_cast<double>(query.grouping->sets.size());
+  if (!query.set_functions.empty()) row_count *= kReduction;
+  return query.limit.kind == ExpressionKind::kNull ? row_count
+                                                   : std::min(row_count, kAssumedFunctionRowCount);
+}
+
+}  // namespace redoguard::sql

@@ -1,0 +1,268 @@
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+#include "query/sql/functions/functions.h"
+#include "query/sql/functions/implication.h"
+#include "query/sql/planner/planner.h"
+#include "query/sql/planner/row_update.h"
+
+namespace redoguard::sql {
+namespace {
+
+std::optional<Expression> bind_value(QueryBinder& binder, const Node& node, std::string_view clause) {
+  if (node.node_case == PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF)
+    return binder.bind_row_element(*node.multi_assign_ref);
+  if (node.node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT) return std::nullopt;
+  return binder.bind_expression(node, clause);
+}
+
+// `value` is empty for DEFAULT.
+void check_assignable(const Column& column, const std::optional<Expression>& value, bool overrides_identity) {
+  if (!value || (!column.generation && (column.identity != Identity::kAlways || overrides_identity))) return;
+  throw_error(sqlstate::kGeneratedAlways, "column \"{}\" is GENERATED ALWAYS and can only get DEFAULT",
+              column.name);
+}
+
+// Applies OVERRIDING to the values of one row.
+void check_inserted_row(const PgQuery__InsertStmt& node, InsertPlan& insert) {
+  for (size_t position = 0; position < insert.target_columns.size(); ++position) {
+    const Column& column = insert.target.table->columns[insert.target_columns[position]];
+    std::optional<Expression>& value = insert.rows.back()[position];
+    if (column.identity != Identity::kNone &&
+        node.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE)
+      value.reset();
+    check_assignable(column, value, node.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE);
+  }
+}
+
+// The writer computes the values. The assignments only make the update maintain what depends on them.
+void assign_generated_columns(const Table& table, std::set<size_t>& assigned_columns, RowUpdate& update) {
+  for (const size_t index : table.generated_columns) {
+    if (!assigned_columns.insert(index).second) continue;
+    update.assignments.emplace_back(index, Expression{});
+  }
+}
+
+RowUpdate bind_assignments(QueryBinder& binder, const Table& table, NodeList targets) {
+  std::vector<std::optional<Expression>> values;
+  for (const Node* target : targets) {
+    require_only_fields(target->res_target->base, {"name", "val"});
+    values.push_back(bind_value(binder, *target->res_target->val, "UPDATE"));
+  }
+  RowUpdate update;
+  std::set<size_t> assigned_columns;
+  for (size_t position = 0; position < targets.size(); ++position) {
+    const size_t index = table.get_column_index(targets[position]->res_target->name);
+    const Column& column = table.columns[index];
+    if (!assigned_columns.insert(index).second)
+      throw_error(sqlstate::kSyntaxError, "multiple assignments to same column \"{}\"", column.name);
+    check_assignable(column, values[position], false);
+    update.assignments.emplace_back(
+        index, values[position] ? binder.coerce_for_assignment(std::move(*values[position]), column)
+                                : column.default_value);
+  }
+  assign_generated_columns(table, assigned_columns, update);
+  // PostgreSQL evaluates in column order, which decides between two errors.
+  std::ranges::sort(update.assignments, {}, &std::pair<size_t, Expression>::first);
+  return plan_row_update(table, std::move(update.assignments));
+}
+
+void check_value_count(const Table& table, bool has_column_list, size_t count, InsertPlan& insert) {
+  if (!has_column_list && insert.rows.size() == 1) {
+    insert.target_columns.resize(std::min(table.columns.size(), count));
+    std::iota(insert.target_columns.begin(), insert.target_columns.end(), 0);
+  }
+  if (count != insert.target_columns.size()) {
+    throw_error(sqlstate::kSyntaxError, "INSERT has {} expressions for {} target columns", count,
+                insert.target_columns.size());
+  }
+}
+
+Query bind_inserted_query(QueryBinder& binder, const PgQuery__InsertStmt& node, InsertPlan& insert) {
+  const Table& table = *insert.target.table;
+  Query query = binder.bind_query(*node.select_stmt->select_stmt);
+  std::vector<std::optional<Expression>>& row = insert.rows.emplace_back();
+  check_value_count(table, node.n_cols > 0, query.names.size(), insert);
+  for (const size_t index : insert.target_columns) {
+    row.emplace_back(binder.convert_output(query, row.size(), [&](Expression output) {
+      return binder.coerce_for_assignment(binder.lower_expression(std::move(output)), table.columns[index]);
+    }));
+  }
+  check_inserted_row(node, insert);
+  return query;
+}
+
+// Returns the query of INSERT ... SELECT.
+std::optional<Query> bind_inserted_rows(QueryBinder& binder, const PgQuery__InsertStmt& node,
+                                        InsertPlan& insert) {
+  const Table& table = *insert.target.table;
+  std::vector<std::string> names;
+  for (const Node* column : NodeList(node.cols, node.n_cols)) {
+    require_only_fields(column->res_target->base, {"name"});
+    names.emplace_back(column->res_target->name);
+  }
+  insert.target_columns = table.get_column_indexes(names);
+  if (node.select_stmt == nullptr) {
+    insert.rows.emplace_back();  // DEFAULT VALUES.
+    return std::nullopt;
+  }
+  const PgQuery__SelectStmt& source = *node.select_stmt->select_stmt;
+  if (source.n_values_lists == 0 || source.with_clause != nullptr || source.n_sort_clause > 0 ||
+      source.limit_count != nullptr || source.limit_offset != nullptr)
+    return bind_inserted_query(binder, node, insert);
+  require_only_fields(source.base, {"values_lists"});
+  for (const Node* list : NodeList(source.values_lists, source.n_values_lists)) {
+    std::vector<std::optional<Expression>>& row = insert.rows.emplace_back();
+    for (const Node* item : NodeList(list->list->items, list->list->n_items))
+      row.push_back(bind_value(binder, *item, "VALUES"));
+    check_value_count(table, !names.empty(), row.size(), insert);
+    for (size_t position = 0; position < row.size(); ++position) {
+      if (row[position])
+        row[position] = binder.coerce_for_assignment(std::move(*row[position]),
+                                                     table.columns[insert.target_columns[position]]);
+    }
+    check_inserted_row(node, insert);
+  }
+  return std::nullopt;
+}
+
+// `target` is nullptr for all keys. A pending index is no arbiter, or a row could be skipped because of a
+// constraint whose build then fails.
+void select_arbiters(const Table& table, const PgQuery__InferClause* target, InsertPlan& insert) {
+  std::string_view name;
+  std::set<size_t> columns;
+  std::vector<Expression> expressions;
+  std::optional<Expression> condition;
+  insert.has_conflict_target = target != nullptr;
+  if (target != nullptr) {
+    require_only_fields(target->base, {"index_elems", "conname", "where_clause"});
+    name = target->conname;
+    // Its columns have the indexes that the expressions of an index use.
+    Binder binder({});
+    binder.add_table(table, std::string(table.get_local_name()));
+    binder.add_enum_types(table);
+    for (const Node* node : NodeList(target->index_elems, target->n_index_elems)) {
+      const PgQuery__IndexElem& element = *node->index_elem;
+      require_only_fields(element.base, {"name", "expr"});
+      columns.insert(element.expr != nullptr ? IndexColumn::kExpression
+                                             : table.get_column_index(element.name));
+      if (element.expr != nullptr)
+        expressions.push_back(binder.bind_expression(*element.expr, "ON CONFLICT"));
+    }
+    if (target->where_clause != nullptr)
+      condition = binder.bind_condition(*target->where_clause, "ON CONFLICT");
+  }
+  const auto is_target = [&](std::string_view constraint_name, const std::set<size_t>& key_columns) {
+    return target == nullptr || (name.empty() ? columns == key_columns : name == constraint_name);
+  };
+  insert.is_primary_key_arbiter =
+      is_target(table.key_name, {table.key_columns.begin(), table.key_columns.end()});
+  for (const Index& index : table.indexes) {
+    std::set<size_t> key_columns;
+    for (const IndexColumn& column : index.columns) key_columns.insert(column.column_index);
+    const bool has_expressions =
+        target == nullptr ||
+        (std::ranges::is_permutation(index.expressions, expressions, have_same_value) &&
+         (!index.condition || (condition && implies_condition(*condition, *index.condition))));
+    if (index.is_unique && !index.is_pending && has_expressions &&
+        is_target(index.is_constraint ? index.name : "", key_columns))
+      insert.arbiter_indexes.push_back(&index);
+  }
+  if (insert.is_primary_key_arbiter || !insert.arbiter_indexes.empty()) return;
+  if (name.empty()) {
+    throw_error(sqlstate::kInvalidColumnReference,
+                "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+  }
+  if (std::ranges::count(table.checks, name, &CheckConstraint::name) > 0)
+    throw_error(sqlstate::kWrongObjectType, "constraint in ON CONFLICT clause has no associated index");
+  throw_error(sqlstate::kUndefinedObject, R"(constraint "{}" for table "{}" does not exist)", name,
+              table.name);
+}
+
+void bind_conflict_clause(QueryBinder& binder, QueryBinder::Scope& scope, const Table& table,
+                          const PgQuery__OnConflictClause& clause, InsertPlan& insert) {
+  insert.conflict_action = ConflictAction::kSkip;
+  if (clause.action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_UPDATE) {
+    if (clause.infer == nullptr)
+      throw_error(sqlstate::kSyntaxError,
+                  "ON CONFLICT DO UPDATE requires inference specification or constraint name");
+    insert.conflict_action = ConflictAction::kUpdate;
+    Source excluded{.table = &table};
+    binder.add_table_source(excluded, "excluded");
+    insert.excluded_register = excluded.columns.begin;
+    insert.conflict_update = bind_assignments(binder, table, {clause.target_list, clause.n_target_list});
+    if (clause.where_clause != nullptr)
+      insert.conflict_filter = binder.bind_condition(*clause.where_clause, "WHERE");
+    scope.remove_last_relation();
+  }
+  select_arbiters(table, clause.infer, insert);
+  insert.names_arbiter = clause.infer != nullptr;
+}
+
+std::string get_target_name(const PgQuery__RangeVar& relation) {
+  return relation.alias != nullptr ? relation.alias->aliasname : relation.relname;
+}
+
+BoundWrite bind_insert(Planner& planner, const PgQuery__InsertStmt& node) {
+  require_only_fields(node.base, {"with_clause", "relation", "cols", "select_stmt", "on_conflict_clause",
+                                  "returning_list", "override"});
+  QueryBinder& binder = planner.binder;
+  Query scope_query;
+  QueryBinder::Scope scope(binder, scope_query);
+  binder.bind_with_clause(node.with_clause);
+  Source source;
+  planner.open_write_target(*node.relation, source);
+  InsertPlan insert{{source.table, source.table_index}};
+  std::optional<Query> query = bind_inserted_rows(binder, node, insert);
+  binder.add_table_source(source, get_target_name(*node.relation));
+  insert.target.first_register = source.columns.begin;
+  insert.target.returns_rows = node.n_returning_list > 0;
+  if (node.on_conflict_clause != nullptr)
+    bind_conflict_clause(binder, scope, *source.table, *node.on_conflict_clause, insert);
+  describe_write_privileges(binder.access, insert);
+  return {std::move(insert), std::move(query),
+          binder.bind_targets({node.returning_list, node.n_returning_list}, "RETURNING")};
+}
+
+// `assignments` is empty for a DELETE.
+template <typename Statement>
+BoundWrite bind_modification(Planner& planner, const Statement& node, NodeList from_clause,
+                             NodeList assignments) {
+  QueryBinder& binder = planner.binder;
+  Query query;
+  const QueryBinder::Scope scope(binder, query);
+  binder.bind_with_clause(node.with_clause);
+  Source& source = query.sources.emplace_back();
+  planner.open_write_target(*node.relation, source);
+  binder.add_table_source(source, get_target_name(*node.relation));
+  ModifyPlan modify{{source.table, source.table_index, source.columns.begin, node.n_returning_list > 0}};
+  binder.bind_from_clause(from_clause);
+  if (node.where_clause != nullptr) query.filter = binder.bind_condition(*node.where_clause, "WHERE");
+  std::vector<NamedExpression> returning =
+      binder.bind_targets({node.returning_list, node.n_returning_list}, "RETURNING");
+  if (!assignments.empty()) modify.update = bind_assignments(binder, *modify.target.table, assignments);
+  binder.finish_query();
+  describe_write_privileges(binder.access, modify);
+  return {std::move(modify), std::move(query), std::move(returning)};
+}
+
+}  // namespace
+
+BoundWrite bind_write(Planner& planner, const Node& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_INSERT_STMT) return bind_insert(planner, *node.insert_stmt);
+  if (node.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT) {
+    const PgQuery__UpdateStmt& update = *node.update_stmt;
+    require_only_fields(update.base, {"with_clause", "relation", "target_list", "from_clause", "where_clause",
+                                      "returning_list"});
+    return bind_modification(planner, update, {update.from_clause, update.n_from_clause},
+                             {update.target_list, update.n_target_list});
+  }
+  if (node.node_case != PG_QUERY__NODE__NODE_DELETE_STMT) throw_unsupported(describe_node(node));
+  const PgQuery__DeleteStmt& deletion = *node.delete_stmt;
+  require_only_fields(deletion.base,
+                      {"with_clause", "relation", "using_clause", "where_clause", "returning_list"});
+  return bind_modification(planner, deletion, {deletion.using_clause, deletion.n_using_clause}, {});
+}
+
+}  // namespace redoguard::sql

@@ -1,0 +1,165 @@
+#include <algorithm>
+
+#include "query/sql/planner/query_planner.h"
+#include "query/sql/table/partition_bounds.h"
+
+namespace redoguard::sql {
+namespace {
+
+const WriteTarget& get_target(const BoundWrite& write) {
+  return std::visit([](const auto& operation) -> const WriteTarget& { return operation.target; },
+                    write.operation);
+}
+
+// Whether a subquery of `write` can run after the first row has changed.
+bool has_late_subquery(const BoundWrite& write) {
+  bool has_any = std::ranges::any_of(get_target(write).returning, has_subquery);
+  const auto* insert = std::get_if<InsertPlan>(&write.operation);
+  if (insert == nullptr) return has_any;
+  for (size_t index = 1; index < insert->rows.size(); ++index) {
+    for (const std::optional<Expression>& value : insert->rows[index])
+      has_any |= value && has_subquery(*value);
+  }
+  for (const auto& [index, value] : insert->conflict_update.assignments) has_any |= has_subquery(value);
+  return has_any || (insert->conflict_filter && has_subquery(*insert->conflict_filter));
+}
+
+// For an expression whose slots slot_planner.cc handles.
+void prepare_value(Planner& planner, Expression& expression) {
+  planner.hoist_invariants(expression);
+  planner.plan_subqueries(expression);
+}
+
+// A default that no row needs is not evaluated, since it might fail.
+void plan_defaults(Planner& planner, InsertPlan& insert) {
+  const Table& table = *insert.target.table;
+  std::vector<bool> is_needed(table.columns.size(), true);
+  for (size_t position = 0; position < insert.target_columns.size(); ++position) {
+    is_needed[insert.target_columns[position]] =
+        std::ranges::any_of(insert.rows, [position](const auto& row) { return !row[position]; });
+    insert.has_partial_defaults |=
+        is_needed[insert.target_columns[position]] &&
+        std::ranges::any_of(insert.rows, [position](const auto& row) { return row[position].has_value(); });
+  }
+  for (size_t index = 0; index < table.columns.size(); ++index) {
+    planner.hoist_invariants(
+        insert.defaults.emplace_back(is_needed[index] ? table.columns[index].default_value : Expression{}));
+  }
+}
+
+void plan_insert(Planner& planner, InsertPlan& insert, std::optional<Query>& query) {
+  for (auto& [index, value] : insert.conflict_update.assignments) prepare_value(planner, value);
+  for (Expression& expression : insert.target.returning) prepare_value(planner, expression);
+  for (auto& row : insert.rows) {
+    for (std::optional<Expression>& value : row) {
+      if (value) prepare_value(planner, *value);
+    }
+  }
+  plan_defaults(planner, insert);
+  if (insert.conflict_filter) prepare_value(planner, *insert.conflict_filter);
+  // Testing the bounds of a default partition invalidates the values of a row in a simple plan.
+  if (insert.conflict_update.assigns_partition_key) planner.plan.is_simple = false;
+  if (!query) return;
+  planner.plan.is_simple = false;
+  RegisterSet outputs;
+  for (const std::optional<Expression>& value : insert.rows[0]) add_registers(*value, outputs);
+  insert.input = plan_query(planner, *query, outputs);
+  // The query must not see the inserted rows.
+  if (planner.table_use_counts[insert.target.table_index] > 1)
+    insert.input =
+        planner.make_node(MaterializeNode{{outputs.begin(), outputs.end()}}, std::move(*insert.input));
+}
+
+// Computes the key and the new values of all rows before the first one changes.
+void plan_modified_rows(Planner& planner, ModifyPlan& modify, Query& query) {
+  const RegisterRange target_columns = query.sources[0].columns;
+  modify.row_key_register = *query.sources[0].row_key_register;
+  RegisterSet saved{modify.row_key_register};
+  for (const Expression& expression : modify.target.returning) add_registers(expression, saved);
+  std::erase_if(saved, [&](size_t index) { return target_columns.contains(index); });
+  RegisterSet required = saved;
+  ProjectNode projection{.first_register = planner.binder.get_register_count()};
+  for (size_t position = 0; modify.update && position < modify.update->assignments.size(); ++position) {
+    Expression& value = modify.update->assignments[position].second;
+    const size_t value_register = *saved.insert(planner.binder.allocate_registers(1).begin).first;
+    projection.values.push_back(
+        std::exchange(value, make_reference(ExpressionKind::kColumn, value.type, value_register)));
+    add_registers(projection.values.back(), required);
+  }
+  PlanNode node =
+      planner.make_node(std::move(projection), plan_from_clause(planner, query, std::move(required)).root);
+  modify.input = planner.make_node(MaterializeNode{{saved.begin(), saved.end()}}, std::move(node));
+}
+
+void plan_modification(Planner& planner, ModifyPlan& modify, Query& query) {
+  const Table& table = *modify.target.table;
+  const bool uses_partition_list = table.partition_key || (table.partition && table.partition->is_default);
+  const bool is_simple = !uses_partition_list && query.sources.size() == 1 &&
+                         planner.binder.subqueries.empty() && planner.binder.with_items.empty() &&
+                         planner.binder.functions.empty();
+  for (size_t position = 0; modify.update && position < modify.update->assignments.size(); ++position)
+    prepare_value(planner, modify.update->assignments[position].second);
+  for (Expression& expression : modify.target.returning) prepare_value(planner, expression);
+  if (!is_simple) return plan_modified_rows(planner, modify, query);
+  std::vector<Expression> conjuncts;
+  if (query.filter) {
+    planner.hoist_invariants(*query.filter);
+    append_conjuncts(std::move(*query.filter), conjuncts);
+  }
+  modify.source = choose_table_path(query.sources[0], std::move(conjuncts)).source;
+  planner.record_scan(modify.source);
+}
+
+}  // namespace
+
+void mark_changed_table(Planner& planner, const BoundWrite& write) {
+  const size_t table_index = get_target(write).table_index;
+  if (planner.table_use_counts[table_index] < 2 || (planner.with_writes.empty() && !has_late_subquery(write)))
+    return;
+  planner.body.tables[table_index].retains_changed_rows = true;
+  for (PlanTable& used : planner.body.tables)
+    used.retains_changed_rows |= are_parent_and_partition(*used.table, *get_target(write).table);
+}
+
+std::variant<InsertPlan, ModifyPlan> plan_write(Planner& planner, BoundWrite write) {
+  // These evaluate expressions between reading a row and changing it.
+  const auto* upsert = std::get_if<InsertPlan>(&write.operation);
+  const bool holds_loaded_row =
+      upsert != nullptr ? upsert->conflict_action == ConflictAction::kUpdate
+                        : !std::get<ModifyPlan>(write.operation).update && get_target(write).returns_rows;
+  if (holds_loaded_row && planner.binder.call_effect >= CallEffect::kWrites)
+    throw_unsupported("a function that writes with ON CONFLICT DO UPDATE or DELETE ... RETURNING");
+  if (auto* insert = std::get_if<InsertPlan>(&write.operation)) {
+    plan_insert(planner, *insert, write.query);
+  } else {
+    plan_modification(planner, std::get<ModifyPlan>(write.operation), *write.query);
+  }
+  return std::move(write.operation);
+}
+
+void plan_write_statement(Planner& planner, const Node& node) {
+  BoundWrite write = bind_write(planner, node);
+  WriteTarget& target =
+      std::visit([](auto& operation) -> WriteTarget& { return operation.target; }, write.operation);
+  if (target.returns_rows) target.returning = planner.set_result_columns(std::move(write.returning));
+  planner.finish_binding();
+  mark_changed_table(planner, write);
+  std::visit([&planner](auto operation) { planner.body.operation = std::move(operation); },
+             plan_write(planner, std::move(write)));
+}
+
+void plan_row_load(Planner& planner, const Source& source, std::vector<size_t> columns) {
+  for (const size_t index : columns) {
+    const Column& column = source.table->columns[index];
+    planner.plan.columns.push_back({column.name, column.type});
+  }
+  InsertPlan insert{.target = {source.table, source.table_index,
+                               planner.binder.allocate_registers(source.table->columns.size()).begin},
+                    .target_columns = std::move(columns)};
+  describe_write_privileges(planner.binder.access, insert);
+  planner.finish_binding();
+  plan_defaults(planner, insert);
+  planner.body.operation = std::move(insert);
+}
+
+}  // namespace redoguard::sql

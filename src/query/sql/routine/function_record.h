@@ -1,0 +1,93 @@
+#pragma once
+
+// Stored functions: their catalog format, and their form in a plan. Functions throw SqlError.
+
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
+
+#include "query/sql/access/role_id.h"
+#include "query/sql/functions/catalog_object.h"
+#include "query/sql/parser/parse_tree.h"
+#include "query/sql/routine/routine.h"
+
+namespace redoguard::sql {
+
+// The fields of these two are part of the catalog format.
+struct FunctionParameter {
+  [[nodiscard]] Type get_type() const { return {get_column_type_by_oid(type_oid), type_modifier}; }
+
+  std::string name;
+  uint32_t type_oid = 0;
+  int32_t type_modifier = -1;              // Only of an enum, or of a column of a table.
+  std::optional<QualifiedName> user_type;  // An enum or a domain.
+  bool is_input = true;
+  bool is_output = false;
+  std::string default_text;
+};
+
+// The definition of a CatalogObject of kind kFunction is a list of these.
+struct FunctionRecord {
+  [[nodiscard]] std::vector<const FunctionParameter*> list_inputs() const;
+  [[nodiscard]] RoutineSignature make_signature(const std::string& name) const;
+
+  std::vector<FunctionParameter> parameters;
+  std::vector<FunctionParameter> results;  // Empty for void.
+  bool returns_set = false;
+  bool is_strict = false;
+  bool is_volatile = true;
+  std::string language;
+  std::string body;
+  std::optional<std::string>
+      search_path_prefix;            // From SET search_path. Otherwise that of the caller applies.
+  std::optional<RoleId> definer_id;  // With SECURITY DEFINER, its owner.
+};
+
+[[nodiscard]] std::vector<FunctionRecord> decode_overloads(const CatalogObject& object);
+
+// False if `call` names a built-in function. Needs no catalog.
+[[nodiscard]] bool may_be_stored_function(const PgQuery__FuncCall& call);
+
+// A function or a DO block that a plan calls.
+struct StoredFunction {
+  std::string name;
+  FunctionRecord record;
+  Routine routine;
+  std::string search_path_prefix;
+  uint64_t id = 0;  // A hash of all the above.
+};
+
+[[nodiscard]] StoredFunction compile_function(std::string name, FunctionRecord record,
+                                              std::string_view search_path_prefix);
+// Includes the effects of all functions that `routine` may call.
+[[nodiscard]] CallEffect compute_call_effect(const Routine& routine, ObjectResolver& objects);
+
+// What the statement of a routine is planned for, besides its text.
+struct RoutineBindings {
+  struct Parameter {
+    std::string name;  // Empty for one that only $n refers to.
+    Type type;
+  };
+
+  std::vector<Parameter> parameters;
+  std::vector<Type> result_types;  // The first results are converted to these, unless they are kUnspecified.
+  std::vector<EnumType> enum_types;
+  bool prefers_columns = false;  // As in an SQL function. Otherwise a name that both have is ambiguous.
+};
+
+struct Plan;
+
+// The plans of the routines that one statement runs, at any depth. Thread-safe, since its Plan is shared.
+struct RoutineCache {
+  struct Entry {
+    std::shared_ptr<const Plan> plan;
+    std::vector<Type> types;  // Of its parameters, and then RoutineBindings::result_types.
+  };
+
+  std::mutex mutex;
+  absl::flat_hash_map<std::pair<uint64_t, size_t>, Entry> entries;  // By function and statement.
+  std::vector<EnumType> enum_types;                                 // Those that a variable can have.
+  size_t memory_size = 0;
+};
+
+}  // namespace redoguard::sql

@@ -1,0 +1,254 @@
+#include "query/sql/routine/function_statements.h"
+
+#include <algorithm>
+
+#include "query/sql/access/access_statements.h"
+#include "query/sql/routine/function_record.h"
+#include "query/sql/types/computation.h"
+#include "query/sql/types/record_codec.h"
+
+namespace redoguard::sql {
+namespace {
+
+constexpr size_t kMaxFunctionParameterCount = 100;
+
+FunctionParameter make_parameter(std::string name, Type type) {
+  return {std::move(name), get_type_oid(type.id),
+          get_element_type(type.id) == TypeId::kEnum ? type.modifier : -1};
+}
+
+FunctionParameter resolve_parameter(SchemaStatement& statement, const PgQuery__TypeName& written_type,
+                                    std::vector<ObjectName>& dependencies) {
+  PgQuery__TypeName type_name = written_type;
+  type_name.setof = 0;
+  if (type_name.pct_type != 0) {
+    const NodeList names(type_name.names, type_name.n_names);
+    const Table table =
+        build_table(statement.catalog.get_table(get_qualified_name(names.first(names.size() - 1))));
+    return make_parameter("", table.columns[table.get_column_index(get_string(*names.back()))].type);
+  }
+  const ResolvedType resolved = resolve_type_name(type_name, &statement.catalog);
+  require_base_type(resolved.type.id);
+  FunctionParameter parameter = make_parameter("", resolved.type);
+  if (resolved.user_type) {
+    parameter.user_type = resolved.user_type->name.name;
+    dependencies.push_back(resolved.user_type->name);
+  }
+  return parameter;
+}
+
+// The text after DEFAULT or "=" in the parameter with `index`.
+std::string find_default_text(std::span<const Token> tokens, size_t index) {
+  const auto* token =
+      &*std::ranges::find_if(tokens, [](const Token& other) { return other.is_symbol('('); }) + 1;
+  const Token* first = nullptr;
+  for (int depth = 0;; ++token) {
+    if (depth == 0 && (token->is_symbol(',') || token->is_symbol(')')) && index-- == 0)
+      return std::string(get_source_text({first, token}));
+    if (depth == 0 && index == 0 && first == nullptr && (token->is_word("default") || token->is_symbol('=')))
+      first = token + 1;
+    depth += token->is_symbol('(') || token->is_symbol('[')   ? 1
+             : token->is_symbol(')') || token->is_symbol(']') ? -1
+                                                              : 0;
+  }
+}
+
+void read_parameters(SchemaStatement& statement, const PgQuery__CreateFunctionStmt& node,
+                     FunctionRecord& record, std::vector<ObjectName>& dependencies) {
+  if (node.n_parameters > kMaxFunctionParameterCount)
+    throw_error(sqlstate::kProgramLimitExceeded, "a function can have at most {} parameters",
+                kMaxFunctionParameterCount);
+  const std::vector<Token> tokens = scan_tokens(statement.text);
+  bool has_default = false;
+  for (const Node* item : NodeList(node.parameters, node.n_parameters)) {
+    const PgQuery__FunctionParameter& declared = *item->function_parameter;
+    if (declared.mode == PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_VARIADIC)
+      throw_unsupported("VARIADIC");
+    FunctionParameter parameter = resolve_parameter(statement, *declared.arg_type, dependencies);
+    parameter.name = declared.name;
+    parameter.is_input = declared.mode != PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_OUT &&
+                         declared.mode != PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_TABLE;
+    parameter.is_output =
+        !parameter.is_input || declared.mode == PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_INOUT;
+    if (declared.defexpr != nullptr)
+      parameter.default_text = find_default_text(tokens, record.parameters.size());
+    if (parameter.is_input && std::exchange(has_default, declared.defexpr != nullptr) && !has_default)
+      throw_error(sqlstate::kInvalidFunctionDefinition,
+                  "input parameters after one with a default value must also have defaults");
+    if (parameter.is_output) record.results.push_back(parameter);
+    record.parameters.push_back(std::move(parameter));
+  }
+}
+
+void read_result(SchemaStatement& statement, const PgQuery__TypeName* type_name, FunctionRecord& record,
+                 std::vector<ObjectName>& dependencies) {
+  record.returns_set = type_name != nullptr && type_name->setof != 0;
+  if (!record.results.empty()) return;
+  if (type_name == nullptr)
+    throw_error(sqlstate::kInvalidFunctionDefinition, "function result type must be specified");
+  const std::string_view last_name = get_string(*type_name->names[type_name->n_names - 1]);
+  if (last_name == "void") return;
+  if (last_name == "trigger" || last_name == "record")
+    throw_unsupported(fmt::format("a function that returns {}", last_name));
+  const bool may_be_table =
+      type_name->pct_type == 0 && type_name->n_array_bounds == 0 && !find_type_by_internal_name(last_name);
+  const std::optional<ObjectName> relation =
+      may_be_table
+          ? statement.catalog.find_relation(get_qualified_name({type_name->names, type_name->n_names}))
+          : std::nullopt;
+  if (!relation) return record.results.push_back(resolve_parameter(statement, *type_name, dependencies));
+  if (relation->kind != ObjectKind::kTable) throw_unsupported("a function that returns a row of a view");
+  dependencies.push_back(*relation);
+  const Table table = build_table(statement.catalog.get_table(*relation));
+  for (const Column& column : table.columns)
+    record.results.push_back({column.name, get_type_oid(column.type.id), column.type.modifier});
+}
+
+void read_search_path(const PgQuery__VariableSetStmt& node, std::string_view statement_text,
+                      FunctionRecord& record) {
+  if (std::string_view(node.name) != "search_path")
+    throw_unsupported(fmt::format("SET {} for a function", node.name));
+  std::vector<std::string> schemas;
+  for (const Node* argument : NodeList(node.args, node.n_args))
+    schemas.push_back(format_identifier(get_option_text(*argument)));
+  record.search_path_prefix =
+      schemas.empty() ? std::string(get_search_path_prefix(statement_text))
+                      : make_search_path_prefix(parse_search_path(fmt::to_string(fmt::join(schemas, ","))));
+}
+
+void read_options(std::string_view statement_text, NodeList options, FunctionRecord& record) {
+  // They are hints for a planner.
+  constexpr std::array<std::string_view, 4> kIgnoredOptions{"cost", "rows", "parallel", "leakproof"};
+  for (const Node* option : options) {
+    const std::string_view name = option->def_elem->defname;
+    const Node& value = *option->def_elem->arg;
+    if (name == "as") {
+      record.body = get_string(*value.list->items[0]);
+    } else if (name == "language") {
+      record.language = get_string(value);
+    } else if (name == "strict") {
+      record.is_strict = get_option_text(value) == "true";
+    } else if (name == "volatility") {
+      record.is_volatile = get_string(value) == "volatile";
+    } else if (name == "security") {
+      if (get_option_text(value) == "true") record.definer_id = kAdministratorRoleId;  // Until it is stored.
+    } else if (name == "set") {
+      read_search_path(*value.variable_set_stmt, statement_text, record);
+    } else if (std::ranges::count(kIgnoredOptions, name) == 0) {
+      throw_unsupported(fmt::format("the function option {}", name));
+    }
+  }
+  if (record.language.empty()) throw_error(sqlstate::kInvalidFunctionDefinition, "no language specified");
+  if (record.language != "sql" && record.language != "plpgsql")
+    throw_unsupported(fmt::format("the language {}", record.language));
+}
+
+auto find_overload(std::vector<FunctionRecord>& overloads, const FunctionRecord& record) {
+  return std::ranges::find_if(overloads, [inputs = record.list_inputs()](const FunctionRecord& other) {
+    return std::ranges::equal(inputs, other.list_inputs(), {}, &FunctionParameter::get_type,
+                              &FunctionParameter::get_type);
+  });
+}
+
+// Sets `object` and its `overloads`.
+auto find_named_overload(SchemaStatement& statement, const PgQuery__ObjectWithArgs& node,
+                         std::optional<CatalogObject>& object, std::vector<FunctionRecord>& overloads) {
+  const QualifiedName name = get_qualified_name({node.objname, node.n_objname});
+  object = statement.catalog.find_object(ObjectKind::kFunction, name);
+  if (object) overloads = decode_overloads(*object);
+  if (node.args_unspecified != 0 && overloads.size() > 1)
+    throw_error(sqlstate::kAmbiguousFunction, "function name \"{}\" is not unique", name.name);
+  FunctionRecord named;
+  std::vector<ObjectName> dependencies;
+  for (size_t index = 0; object && index < node.n_objargs; ++index)
+    named.parameters.push_back(resolve_parameter(statement, *node.objargs[index]->type_name, dependencies));
+  return node.args_unspecified != 0 ? overloads.begin() : find_overload(overloads, named);
+}
+
+// Returns whether no overload remains.
+bool remove_overload(SchemaStatement& statement, const PgQuery__ObjectWithArgs& node, bool is_conditional,
+                     std::optional<CatalogObject>& object) {
+  const QualifiedName name = get_qualified_name({node.objname, node.n_objname});
+  std::vector<FunctionRecord> overloads;
+  const auto overload = find_named_overload(statement, node, object, overloads);
+  if (overload == overloads.end()) {
+    statement.fail_or_skip(is_conditional, sqlstate::kUndefinedFunction,
+                           fmt::format("function {} does not exist", name.name));
+    return false;
+  }
+  overloads.erase(overload);
+  if (overloads.empty()) return true;
+  check_no_dependent_objects(statement.store, object->name, "dropping one overload");
+  object->definition = encode_record(overloads);
+  store_object(statement.store, *object);
+  return false;
+}
+
+}  // namespace
+
+void create_function(SchemaStatement& statement, const PgQuery__CreateFunctionStmt& node) {
+  if (node.is_procedure != 0) throw_unsupported("CREATE PROCEDURE");
+  if (node.sql_body != nullptr) throw_unsupported("a function body outside a string");
+  const QualifiedName name =
+      statement.catalog.qualify_new_name(get_qualified_name({node.funcname, node.n_funcname}));
+  CatalogObject object = statement.catalog.find_object(ObjectKind::kFunction, name)
+                             .value_or(CatalogObject{{ObjectKind::kFunction, name}});
+  FunctionRecord record;
+  std::vector<ObjectName> dependencies;
+  read_parameters(statement, node, record, dependencies);
+  read_result(statement, node.return_type, record, dependencies);
+  read_options(statement.text, {node.options, node.n_options}, record);
+  PgQuery__FuncCall call = PG_QUERY__FUNC_CALL__INIT;
+  call.funcname = node.funcname;
+  call.n_funcname = node.n_funcname;
+  call.n_args = record.list_inputs().size();
+  if (!may_be_stored_function(call))
+    throw_unsupported(fmt::format("a function with the built-in name {}", name.name));
+  std::ignore = run_computation(
+      [](const FunctionRecord& checked, const std::string& checked_name) {
+        return compile_function(checked_name, checked, "").id;
+      },
+      record, name.name);
+  std::vector<FunctionRecord> overloads =
+      object.definition.empty() ? std::vector<FunctionRecord>() : decode_overloads(object);
+  RoleId owner_id = read_creator_id(statement.store);
+  if (const auto overload = find_overload(overloads, record); overload != overloads.end()) {
+    if (node.replace == 0)
+      throw_error(sqlstate::kDuplicateFunction, "function \"{}\" already exists with same argument types",
+                  name.name);
+    const Securable replaced = make_function_securable(name, *overload);
+    require_ownership(statement.store, RoleRights(statement.store, owner_id), replaced);
+    owner_id = read_access_list(statement.store, replaced).owner_id;
+    if (overload->returns_set != record.returns_set ||
+        !std::ranges::equal(overload->results, record.results, {}, &FunctionParameter::get_type,
+                            &FunctionParameter::get_type))
+      throw_error(sqlstate::kInvalidFunctionDefinition, "cannot change return type of existing function");
+    overloads.erase(overload);
+  }
+  if (record.definer_id) record.definer_id = owner_id;
+  overloads.push_back(std::move(record));
+  object.definition = encode_record(overloads);
+  for (const ObjectName& dependency : dependencies) {
+    if (std::ranges::count(object.dependencies, dependency) == 0) object.dependencies.push_back(dependency);
+  }
+  store_object(statement.store, object);
+}
+
+std::optional<Securable> find_function_securable(SchemaStatement& statement,
+                                                 const PgQuery__ObjectWithArgs& node) {
+  std::optional<CatalogObject> object;
+  std::vector<FunctionRecord> overloads;
+  const auto overload = find_named_overload(statement, node, object, overloads);
+  if (overload == overloads.end()) return std::nullopt;
+  return make_function_securable(object->name.name, *overload);
+}
+
+void drop_functions(SchemaStatement& statement, const PgQuery__DropStmt& node) {
+  for (const Node* item : NodeList(node.objects, node.n_objects)) {
+    std::optional<CatalogObject> object;
+    if (remove_overload(statement, *item->object_with_args, node.missing_ok != 0, object))
+      drop_objects(statement, {object->name}, node.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE);
+  }
+}
+
+}  // namespace redoguard::sql

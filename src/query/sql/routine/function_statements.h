@@ -1,0 +1,33 @@
+#pragma once
+
+// The statements that define functions and views. They throw SqlError.
+
+#include "query/sql/access/securable.h"
+#include "query/sql/catalog/schema_statement.h"
+
+namespace redoguard::sql {
+
+// The fields of these two are part of the catalog format.
+struct ViewReference {
+  QualifiedName written_name;
+  ObjectName object;
+  uint32_t column_count = 0;  // Of a relation at the creation of the view, which sees no later column.
+};
+
+struct ViewRecord {
+  std::string query;
+  std::vector<std::string> column_names;
+  std::vector<ViewReference> references;  // So no search path applies to the query.
+};
+
+// In function_statements.cc.
+void create_function(SchemaStatement& statement, const PgQuery__CreateFunctionStmt& node);
+void drop_functions(SchemaStatement& statement, const PgQuery__DropStmt& node);
+// nullopt if there is no such overload.
+[[nodiscard]] std::optional<Securable> find_function_securable(SchemaStatement& statement,
+                                                               const PgQuery__ObjectWithArgs& node);
+
+// In view_statements.cc.
+void create_view(SchemaStatement& statement, const PgQuery__ViewStmt& node);
+
+}  // namespace redoguard::sql

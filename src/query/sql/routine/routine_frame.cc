@@ -1,0 +1,394 @@
+#include "query/sql/routine/routine_frame.h"
+
+#include <algorithm>
+
+#include "query/sql/executor/query_state.h"
+#include "query/sql/table/partition_bounds.h"
+
+namespace redoguard::sql {
+namespace {
+
+// Of the plans that one RoutineCache keeps.
+constexpr size_t kMaxRoutineCacheSize = 16 * kMebibyte;
+
+struct EnoughRows {};
+
+class VisitingSink final : public RowSink {
+ public:
+  VisitingSink(const Plan& plan, RoutineFrame::RowVisitor visit_row) : plan_(plan), visit_row_(visit_row) {}
+
+  void write_row(std::span<const Value> values) override {
+    needs_rows_ = needs_rows_ && visit_row_(values);
+    ++row_count;
+    if (!needs_rows_ && plan_.kind == StatementKind::kSelect) throw EnoughRows{};
+  }
+
+  uint64_t row_count = 0;
+
+ private:
+  const Plan& plan_;
+  RoutineFrame::RowVisitor visit_row_;
+  bool needs_rows_ = true;
+};
+
+const Plan& get_root_plan(const Execution& execution) {
+  return execution.caller == nullptr ? execution.plan : get_root_plan(*execution.caller);
+}
+
+void copy_into_field(Value value, RoutineField& field) {
+  if (value.get_size() == 0) {
+    field.storage = nullptr;
+    field.value = value;
+    return;
+  }
+  add_current_cost(WorkMeter::kOperandCost + value.get_size());
+  field.storage = std::make_shared<const Bytes>(value.get_bytes());
+  field.value = Value::make_bytes(*field.storage);
+}
+
+// Requires the mutex of `cache`.
+void merge_enum_types(const Plan& plan, RoutineCache& cache) {
+  for (const EnumType& type : plan.body->enum_types) {
+    std::erase_if(cache.enum_types, [&](const EnumType& other) { return other.oid == type.oid; });
+    cache.enum_types.push_back(type);
+  }
+}
+
+template <typename... Operations>
+bool writes_table(const std::variant<Operations...>& operation, const Table& table) {
+  const auto shares_rows = [&table](const WriteTarget& target) {
+    return target.table->tree == table.tree || are_parent_and_partition(*target.table, table);
+  };
+  if (const auto* insert = std::get_if<InsertPlan>(&operation)) return shares_rows(insert->target);
+  const auto* modify = std::get_if<ModifyPlan>(&operation);
+  return modify != nullptr && shares_rows(modify->target);
+}
+
+bool writes_table_in_with(const PlanBody& body, const Table& table) {
+  return std::ranges::any_of(body.writes,
+                             [&](const WithWrite& write) { return writes_table(write.operation, table); });
+}
+
+bool has_external_value(const Expression& expression) {
+  return expression.kind == ExpressionKind::kExternal ||
+         std::ranges::any_of(expression.arguments, has_external_value);
+}
+
+bool is_single_key_input(const PlanNode& node) {
+  if (const auto* scan = std::get_if<TableScanNode>(&node.operation)) return scan->source.is_single_key;
+  return node.inputs.size() == 1 && is_single_key_input(node.inputs[0]);
+}
+
+struct NestedAccess {
+  bool is_write;
+  bool is_volatile;        // Of the function that makes it.
+  bool has_volatile_call;  // A statement between it and the enclosing write calls a volatile function.
+};
+
+// A function always sees the current rows. In PostgreSQL, a volatile one sees the rows that the enclosing
+// write has changed so far, and any other sees none of them. Returns whether both give the same result for an
+// access to the target of `body.operation`.
+bool has_standard_visibility(const PlanBody& body, NestedAccess access) {
+  const auto* insert = std::get_if<InsertPlan>(&body.operation);
+  const auto* modify = std::get_if<ModifyPlan>(&body.operation);
+  const WriteTarget& target = insert != nullptr ? insert->target : modify->target;
+  const bool may_call_after_write = std::ranges::any_of(target.returning, has_external_value);
+  if (insert != nullptr) {
+    if (!insert->input && insert->rows.size() == 1 && !may_call_after_write) return true;
+    return access.is_volatile &&
+           !(insert->input && std::holds_alternative<MaterializeNode>(insert->input->operation));
+  }
+  // All new values are computed before the first row changes, so they would overwrite a nested write.
+  return !access.is_write && !may_call_after_write && modify->input &&
+         (!access.has_volatile_call || is_single_key_input(*modify->input));
+}
+
+template <typename... Operations>
+bool may_change_referenced_key(const std::variant<Operations...>& operation) {
+  if (const auto* insert = std::get_if<InsertPlan>(&operation))
+    return !insert->target.table->referenced_columns.empty() && insert->conflict_update.affects_references;
+  const auto* modify = std::get_if<ModifyPlan>(&operation);
+  return modify != nullptr && !modify->target.table->referenced_columns.empty() &&
+         (!modify->update || modify->update->affects_references);
+}
+
+template <typename... Operations>
+bool modifies_cascade_target(const std::variant<Operations...>& operation) {
+  const auto* modify = std::get_if<ModifyPlan>(&operation);
+  return modify != nullptr &&
+         std::ranges::any_of(modify->target.table->foreign_keys, [](const ForeignKey& key) {
+           return std::max(key.update_action, key.delete_action) >= ReferentialAction::kCascade;
+         });
+}
+
+// An enclosing UPDATE would overwrite what a referential action of `body` writes. The actions are transitive,
+// so this does not compare tables.
+void check_referential_actions(const Execution& caller, const PlanBody& body) {
+  if (!may_change_referenced_key(body.operation) &&
+      std::ranges::none_of(body.writes,
+                           [](const WithWrite& write) { return may_change_referenced_key(write.operation); }))
+    return;
+  for (const Execution* execution = &caller; execution != nullptr; execution = execution->caller) {
+    if (modifies_cascade_target(execution->body.operation) ||
+        std::ranges::any_of(execution->body.writes,
+                            [](const WithWrite& write) { return modifies_cascade_target(write.operation); }))
+      throw_unsupported(
+          "a function whose referential action can reach a table while this statement changes it");
+  }
+}
+
+// `plan` is a statement of a function that `caller` has called.
+void check_visibility(const Execution& caller, const Plan& plan, bool is_volatile) {
+  check_referential_actions(caller, *plan.body);
+  for (const PlanTable& used : plan.body->tables) {
+    const Table& table = *used.table;
+    NestedAccess access{writes_table(plan.body->operation, table) || writes_table_in_with(*plan.body, table),
+                        is_volatile, false};
+    for (const Execution* execution = &caller; execution != nullptr; execution = execution->caller) {
+      const PlanBody& body = execution->body;
+      for (const StoredFunction& function : body.functions)
+        access.has_volatile_call |= function.record.is_volatile;
+      if (writes_table_in_with(body, table) ||
+          (writes_table(body.operation, table) && !has_standard_visibility(body, access))) {
+        throw_unsupported(fmt::format("a function that uses the table \"{}\" while this statement changes it",
+                                      table.get_local_name()));
+      }
+    }
+  }
+}
+
+}  // namespace
+
+RoutineFrame::RoutineFrame(Execution& caller, const StoredFunction& function,
+                           std::span<const Value> arguments)
+    : variables(function.routine.variables.size()),
+      run(&caller.buffers.store.get_run()),
+      context(caller.context),
+      caller_(caller),
+      function_(function),
+      routine_(function.routine),
+      root_plan_(get_root_plan(caller)),
+      cache_(*root_plan_.body->routine_cache) {
+  context.pending_change_id = 0;
+  context.first_step_time.reset();
+  context.literal_time_zone.reset();
+  caller.add_cost(variables.size() * WorkMeter::kRowCost);
+  for (size_t index = 0; const FunctionParameter& parameter : function.record.parameters) {
+    RoutineValue& variable = variables[index++];
+    variable.has_fixed_types = true;
+    RoutineField& field = variable.fields.emplace_back();
+    field.type = parameter.get_type();
+    if (parameter.is_input) field.value = std::exchange(arguments, arguments.subspan(1)).front();
+  }
+  set_variable(routine_.get_variable_index(Routine::kFound), TypeId::kBoolean, Value::make_boolean(false));
+  set_variable(routine_.get_variable_index(Routine::kRowCount), TypeId::kBigint, Value::make_integer(0));
+  RoutineValue& result = get_variable(Routine::kResult);
+  result.has_fixed_types = true;
+  result.fields.reserve(function.record.results.size());
+  for (const FunctionParameter& column : function.record.results)
+    result.fields.push_back({column.name, column.get_type()});
+}
+
+RoutineField* RoutineFrame::find_field(const VariableReference& reference) {
+  std::vector<RoutineField>& fields = variables[reference.variable_index].fields;
+  if (reference.field.empty() && !fields.empty() && fields[0].name.empty()) return fields.data();
+  const auto field = std::ranges::find(fields, reference.field, &RoutineField::name);
+  return field == fields.end() ? nullptr : &*field;
+}
+
+PlanPointer RoutineFrame::make_plan(const std::string& text, RoutineBindings bindings) {
+  bindings.prefers_columns = function_.record.language == "sql";
+  std::unique_lock lock(cache_.mutex);
+  merge_enum_types(caller_.plan, cache_);
+  bindings.enum_types = cache_.enum_types;
+  lock.unlock();
+  std::vector<TypeId> types;
+  types.reserve(bindings.parameters.size());
+  for (const RoutineBindings::Parameter& parameter : bindings.parameters) types.push_back(parameter.type.id);
+  PlanPointer plan = PlanCache().get_plan(function_.search_path_prefix + text, types, *run,
+                                          std::make_shared<const RoutineBindings>(std::move(bindings)));
+  if (plan->parameter_types.size() > types.size())
+    throw_error(sqlstate::kUndefinedParameter, "there is no parameter ${}", types.size() + 1);
+  lock.lock();
+  merge_enum_types(*plan, cache_);
+  return plan;
+}
+
+PreparedSql RoutineFrame::prepare_sql(const RoutineSql& sql, std::span<const Type> result_types) {
+  PreparedSql prepared;
+  prepared.parameters.reserve(sql.references.size());
+  TypeList types;
+  for (const VariableReference& reference : sql.references) {
+    const RoutineField* field = find_field(reference);
+    types.push_back(field != nullptr ? field->type : Type{TypeId::kUnknown});
+    prepared.parameters.push_back(field != nullptr ? field->value : Value());
+  }
+  types.insert(types.end(), result_types.begin(), result_types.end());
+  const std::pair key(function_.id, sql.index);
+  std::unique_lock lock(cache_.mutex);
+  const auto found = cache_.entries.find(key);
+  if (found != cache_.entries.end() && std::ranges::equal(found->second.types, types))
+    prepared.plan = found->second.plan;
+  lock.unlock();
+  if (prepared.plan == nullptr || !is_plan_valid(*prepared.plan, *run)) prepared.plan = plan_sql(sql, types);
+  return prepared;
+}
+
+PlanPointer RoutineFrame::plan_sql(const RoutineSql& sql, std::span<const Type> types) {
+  const std::span result_types = types.subspan(sql.references.size());
+  RoutineBindings bindings{.result_types = {result_types.begin(), result_types.end()}};
+  for (size_t index = 0; index < sql.references.size(); ++index)
+    bindings.parameters.push_back({sql.references[index].written_name, types[index]});
+  PlanPointer plan = make_plan(sql.text, std::move(bindings));
+  if (run->control.is_incomplete()) return plan;
+  const std::lock_guard lock(cache_.mutex);
+  cache_.memory_size += get_own_memory_size(*plan);
+  if (cache_.memory_size > kMaxRoutineCacheSize) {
+    cache_.entries.clear();
+    cache_.memory_size = 0;
+  }
+  cache_.entries[{function_.id, sql.index}] = {plan, {types.begin(), types.end()}};
+  return plan;
+}
+
+PreparedSql RoutineFrame::prepare_dynamic_sql(const Row& values, std::span<const Type> result_types) {
+  if (values[0].value.is_null())
+    throw_error(sqlstate::kNullValueNotAllowed, "query string argument of EXECUTE is null");
+  if (split_statements(scan_tokens(values[0].value.get_bytes())).size() != 1)
+    throw_unsupported("EXECUTE of anything but one statement");
+  PreparedSql prepared;
+  RoutineBindings bindings{.result_types = {result_types.begin(), result_types.end()}};
+  for (const RoutineField& field : std::span(values).subspan(1)) {
+    bindings.parameters.push_back({"", field.type});
+    prepared.parameters.push_back(field.value);
+  }
+  prepared.plan = make_plan(std::string(values[0].value.get_bytes()), std::move(bindings));
+  return prepared;
+}
+
+void RoutineFrame::check_permission(const Plan& plan) const {
+  if (plan.kind == StatementKind::kCopyFrom || plan.kind == StatementKind::kCopyTo)
+    throw_unsupported("COPY in a function");
+  if (plan.assigns_sequences) throw_unsupported("setval in a function");
+  check_visibility(caller_, plan, function_.record.is_volatile);
+  if (plan.kind == StatementKind::kSelect) return;
+  if (!function_.record.is_volatile) throw_unsupported("a statement that writes in a non-volatile function");
+  if (root_plan_.kind == StatementKind::kSelect || root_plan_.kind == StatementKind::kCopyTo)
+    throw_unsupported("a function that writes in this statement");
+  if (plan.kind < StatementKind::kCreateTable || plan.body->is_anonymous_block) return;
+  // A running scan would lose its tree.
+  for (const Execution* execution = &caller_; execution != nullptr; execution = execution->caller) {
+    if (!execution->body.tables.empty() || root_plan_.kind < StatementKind::kCreateTable)
+      throw_unsupported("a schema change by a function in this statement");
+  }
+}
+
+uint64_t RoutineFrame::run_sql(const PreparedSql& prepared, RowVisitor visit_row) {
+  check_permission(*prepared.plan);
+  // The work that a short statement has not reported ends with its meter.
+  caller_.add_cost(4 * WorkMeter::kUnitCost);
+  VisitingSink sink(*prepared.plan, visit_row);
+  try {
+    return caller_.query->get_nested_executor().execute_nested_plan(
+        caller_, function_.record.definer_id.value_or(caller_.role_id), *prepared.plan, prepared.parameters,
+        *run, context, sink);
+  } catch (const EnoughRows&) {
+    return sink.row_count;
+  }
+}
+
+RoutineFrame::Row RoutineFrame::make_row(const Plan& plan, std::span<const Value> values, bool has_names) {
+  Row row(plan.columns.size());
+  size_t size = 0;
+  add_current_cost(row.size() * WorkMeter::kOperandCost);
+  for (size_t index = 0; index < row.size(); ++index) {
+    if (has_names) row[index].name = plan.columns[index].name;
+    row[index].type = plan.columns[index].type;
+    if (index >= values.size()) continue;
+    check_work_memory(size += values[index].get_size(), "a row of a function");
+    copy_into_field(values[index], row[index]);
+  }
+  return row;
+}
+
+RoutineFrame::Row RoutineFrame::evaluate_sql(const RoutineSql& sql, std::span<const Type> result_types) {
+  const PreparedSql prepared = prepare_sql(sql, result_types);
+  std::optional<Row> row;
+  run_sql(prepared, [&](std::span<const Value> values) {
+    if (row) throw_error(sqlstate::kCardinalityViolation, "query returned more than one row");
+    row = make_row(*prepared.plan, values, false);
+    return true;
+  });
+  return row ? std::move(*row) : make_row(*prepared.plan, {}, false);
+}
+
+bool RoutineFrame::takes_field_names(std::span<const VariableReference> targets) const {
+  return std::ranges::any_of(targets, [this](const VariableReference& target) {
+    return target.field.empty() && !variables[target.variable_index].has_fixed_types;
+  });
+}
+
+RoutineFrame::TypeList RoutineFrame::list_target_types(std::span<const VariableReference> targets) {
+  TypeList types;
+  for (const VariableReference& target : targets) {
+    const RoutineValue& variable = variables[target.variable_index];
+    if (!target.field.empty()) {
+      const RoutineField* field = find_field(target);
+      if (field == nullptr)
+        throw_error(sqlstate::kUndefinedColumn, "record has no field \"{}\"", target.field);
+      types.push_back(field->type);
+    } else if (variable.has_fixed_types) {
+      for (const RoutineField& field : variable.fields) types.push_back(field.type);
+    }
+  }
+  return types;
+}
+
+void RoutineFrame::assign_row(std::span<const VariableReference> targets, Row row) {
+  size_t position = 0;
+  bool has_large_value = false;
+  for (const RoutineField& field : row) has_large_value |= field.value.get_size() >= 4 * kKibibyte;
+  const auto assign_field = [&](RoutineField& field) {
+    field.value = position < row.size() ? row[position].value : Value();
+    field.storage = position < row.size() ? std::move(row[position].storage) : nullptr;
+    ++position;
+  };
+  for (const VariableReference& target : targets) {
+    RoutineValue& variable = variables[target.variable_index];
+    const RoutineVariable& declaration = routine_.variables[target.variable_index];
+    if (!target.field.empty()) {
+      if (RoutineField* field = find_field(target)) assign_field(*field);
+    } else if (variable.has_fixed_types) {
+      std::ranges::for_each(variable.fields, assign_field);
+    } else {
+      variable.fields = std::exchange(row, {});
+      if (!declaration.is_record && !variable.fields.empty()) variable.fields[0].name.clear();
+    }
+    if (declaration.is_not_null && !variable.fields.empty() && variable.fields[0].value.is_null())
+      throw_error(sqlstate::kNullValueNotAllowed,
+                  "null value cannot be assigned to variable \"{}\" declared NOT NULL", declaration.name);
+  }
+  if (has_large_value) charge_variables();
+}
+
+void RoutineFrame::set_variable(size_t index, TypeId type, Value value) {
+  variables[index].fields.resize(1);
+  variables[index].fields[0].type = {type};
+  variables[index].has_fixed_types = true;
+  copy_into_field(value, variables[index].fields[0]);
+}
+
+void RoutineFrame::charge_variables() {
+  size_t size = 0;
+  for (const RoutineValue& variable : variables) {
+    caller_.add_cost(variable.fields.size());
+    for (const RoutineField& field : variable.fields) size += field.value.get_size();
+  }
+  check_work_memory(size, "the variables of a function");
+  if (!charge_.set_size(size))
+    throw_error(sqlstate::kOutOfMemory,
+                "the running statements of this instance need more than {} MiB of memory",
+                charge_.get_limit() / kMebibyte);
+}
+
+}  // namespace redoguard::sql

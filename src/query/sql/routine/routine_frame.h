@@ -1,0 +1,87 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "common/base/memory_budget.h"
+#include "query/sql/executor/execution.h"
+#include "query/sql/routine/function_record.h"
+
+namespace redoguard::sql {
+
+struct RoutineField {
+  std::string name;
+  Type type;
+  Value value;
+  std::shared_ptr<const Bytes> storage;  // Of `value`, unless that is an argument of the call.
+};
+
+// A scalar has one field without a name.
+struct RoutineValue {
+  std::vector<RoutineField> fields;
+  bool has_fixed_types = false;  // Otherwise each assignment decides them.
+};
+
+// A statement of a routine with the values of its parameters.
+struct PreparedSql {
+  PlanPointer plan;
+  absl::InlinedVector<Value, 16> parameters;
+};
+
+// The variables of one call, and the statements that read them. Methods throw SqlError.
+class RoutineFrame {
+ public:
+  using Row = std::vector<RoutineField>;
+  using TypeList = absl::InlinedVector<Type, 24>;
+  using RowVisitor = absl::FunctionRef<bool(std::span<const Value>)>;
+
+  // `arguments` must outlive it.
+  RoutineFrame(Execution& caller, const StoredFunction& function, std::span<const Value> arguments);
+
+  // `result_types` as in RoutineBindings.
+  [[nodiscard]] PreparedSql prepare_sql(const RoutineSql& sql, std::span<const Type> result_types = {});
+  // For EXECUTE. `values` are its text and its parameters, and must outlive the result.
+  [[nodiscard]] PreparedSql prepare_dynamic_sql(const Row& values, std::span<const Type> result_types);
+  // Returns the row count. A query stops once `visit_row` returns false, and a write ignores that.
+  uint64_t run_sql(const PreparedSql& prepared, RowVisitor visit_row);
+  // The only row of an expression list. Its fields have no names, and are NULL if it has none.
+  [[nodiscard]] Row evaluate_sql(const RoutineSql& sql, std::span<const Type> result_types = {});
+  // Copies `values`, which may be empty for a row of NULLs.
+  [[nodiscard]] static Row make_row(const Plan& plan, std::span<const Value> values, bool has_names = true);
+  // Whether assign_row gives one of `targets` the names of the row's fields.
+  [[nodiscard]] bool takes_field_names(std::span<const VariableReference> targets) const;
+
+  // The types to which the values for `targets` must be converted.
+  [[nodiscard]] TypeList list_target_types(std::span<const VariableReference> targets);
+  // The values of `row` have those types.
+  void assign_row(std::span<const VariableReference> targets, Row row);
+  void set_variable(size_t index, TypeId type, Value value);
+  [[nodiscard]] RoutineValue& get_variable(Routine::FixedVariable variable) {
+    return variables[routine_.get_variable_index(variable)];
+  }
+
+  std::vector<RoutineValue> variables;
+  const RunContext* run;  // That of the caller, or an overlay of it.
+  ExecutionContext context;
+
+ private:
+  // nullptr for a whole record, or for a field that it lacks.
+  [[nodiscard]] RoutineField* find_field(const VariableReference& reference);
+  [[nodiscard]] PlanPointer make_plan(const std::string& text, RoutineBindings bindings);
+  // Also caches the plan. `types` are those of RoutineCache::Entry.
+  [[nodiscard]] PlanPointer plan_sql(const RoutineSql& sql, std::span<const Type> types);
+  void check_permission(const Plan& plan) const;
+  void charge_variables();
+
+  Execution& caller_;
+  const StoredFunction& function_;
+  const Routine& routine_;
+  const Plan& root_plan_;
+  RoutineCache& cache_;
+  MemoryCharge charge_{get_work_memory_budget()};
+};
+
+// Calls `write_row` for each row of the result: exactly once, unless the function returns a set.
+void run_function(Execution& caller, const StoredFunction& function, std::span<const Value> arguments,
+                  absl::FunctionRef<void(std::span<const Value>)> write_row);
+
+}  // namespace redoguard::sql

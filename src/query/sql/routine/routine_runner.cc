@@ -1,0 +1,448 @@
+// Runs the steps of a routine.
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "query/sql/executor/query_state.h"
+#include "query/sql/routine/routine_frame.h"
+#include "query/sql/types/value_codec.h"
+#include "query/tree/restructuring.h"
+#include "query/tree/savepoint_pages.h"
+
+namespace redoguard::sql {
+namespace {
+
+// How a step has ended.
+struct Jump {
+  StepKind kind = StepKind::kBlock;  // kBlock if the next step follows; or kExit, kContinue or kReturn.
+  size_t target_depth = 0;
+
+  [[nodiscard]] bool is_taken() const { return kind != StepKind::kBlock; }
+};
+
+// An error that another execution of the statement would not repeat must not decide its result.
+bool matches_handler(const RoutineBranch& handler, const SqlError& error) {
+  if (!error.is_data_dependent()) return false;
+  return std::ranges::any_of(handler.error_codes, [&](const std::string& code) {
+    if (code.empty())
+      return error.code != sqlstate::kAssertFailure && error.code != sqlstate::kFeatureNotSupported;
+    return code == error.code || (code.ends_with("000") && error.code.starts_with(code.substr(0, 2)));
+  });
+}
+
+class RoutineRunner {
+ public:
+  using ResultWriter = absl::FunctionRef<void(std::span<const Value>)>;
+
+  RoutineRunner(Execution& caller, const StoredFunction& function, std::span<const Value> arguments,
+                ResultWriter write_row)
+      : caller_(caller),
+        function_(function),
+        routine_(function.routine),
+        frame_(caller, function, arguments),
+        write_row_(write_row) {}
+
+  void run_routine() {
+    const absl::Cleanup restore_caller = [this] {
+      caller_.context.row_sequence = frame_.context.row_sequence;
+      caller_.buffers.store.attach_run(caller_.buffers.store.get_run());  // Other stores have used the pages.
+    };
+    const FunctionRecord& record = function_.record;
+    const bool has_returned = run_step(routine_.body).kind == StepKind::kReturn;
+    if (record.returns_set || has_written_row_) return;
+    if (!has_returned && record.language != "sql" && !record.results.empty() && !has_output_parameters())
+      throw_error(sqlstate::kFunctionWithoutReturn, "control reached end of function {} without RETURN",
+                  function_.name);
+    write_result_row();
+  }
+
+ private:
+  [[nodiscard]] bool has_output_parameters() const {
+    return std::ranges::any_of(function_.record.parameters, &FunctionParameter::is_output);
+  }
+
+  void write_result_row() {
+    std::vector<Value> values;
+    for (size_t index = 0; index < routine_.parameter_count; ++index) {
+      if (function_.record.parameters[index].is_output)
+        values.push_back(function_.record.language == "sql" ? Value()
+                                                            : frame_.variables[index].fields[0].value);
+    }
+    if (values.empty())
+      std::ranges::transform(frame_.get_variable(Routine::kResult).fields, std::back_inserter(values),
+                             &RoutineField::value);
+    if (values.empty()) values.push_back(Value::make_bytes(""));  // void.
+    emit_row(values);
+  }
+
+  void emit_row(std::span<const Value> values) {
+    if (trial_rows_ == nullptr) return write_row_(values);
+    buffer_row(values, *trial_rows_);
+  }
+
+  void buffer_row(std::span<const Value> values, RowBuffer& rows) {
+    Bytes row;
+    for (const Value value : values) append_row_value(caller_, load_value_bytes(value), row);
+    rows.add_row(row);
+  }
+
+  [[nodiscard]] std::vector<Value> decode_buffered_row(ByteSpan row) const {
+    std::vector<Value> values;
+    while (!row.empty()) values.push_back(take_row_value(row, *caller_.row_arena));
+    return values;
+  }
+
+  void set_found(bool is_found) {
+    frame_.set_variable(routine_.get_variable_index(Routine::kFound), TypeId::kBoolean,
+                        Value::make_boolean(is_found));
+  }
+
+  void set_row_count(uint64_t row_count) {
+    frame_.set_variable(routine_.get_variable_index(Routine::kRowCount), TypeId::kBigint,
+                        Value::make_integer(static_cast<int64_t>(row_count)));
+  }
+
+  bool test_condition(const RoutineSql& sql) {
+    const RoutineFrame::Row row = frame_.evaluate_sql(sql, {&kBooleanType, 1});
+    if (row.size() != 1) throw_error(sqlstate::kSyntaxError, "a condition has {} columns", row.size());
+    return row[0].value.is_true();
+  }
+
+  Jump run_steps(const std::vector<RoutineStep>& steps) {
+    for (const RoutineStep& step : steps) {
+      if (const Jump jump = run_step(step); jump.is_taken()) return jump;
+    }
+    return {};
+  }
+
+  Jump run_step(const RoutineStep& step) {
+    caller_.add_cost(WorkMeter::kRowCost);
+    caller_.query->check_stack_depth();
+    switch (step.kind) {
+      case StepKind::kBlock: {
+        const Jump jump = step.branches.empty() ? run_steps(step.steps) : run_guarded_block(step);
+        return jump.kind == StepKind::kExit && jump.target_depth == step.depth ? Jump() : jump;
+      }
+      case StepKind::kIf:
+        for (const RoutineBranch& branch : step.branches) {
+          if (!branch.condition || test_condition(*branch.condition)) return run_steps(branch.steps);
+        }
+        return {};
+      case StepKind::kLoop:
+        return run_loop(step, [&] { return !step.sql || test_condition(*step.sql); });
+      case StepKind::kRangeLoop:
+        return run_range_loop(step);
+      case StepKind::kQueryLoop:
+        return run_query_loop(step);
+      case StepKind::kExit:
+      case StepKind::kContinue:
+      case StepKind::kReturn:
+        return {step.kind, step.target_depth};
+      default:
+        run_simple_step(step);
+        return {};
+    }
+  }
+
+  [[gnu::noinline]] void run_simple_step(const RoutineStep& step) {
+    switch (step.kind) {
+      case StepKind::kDeclare:
+        return declare_variable(step);
+      case StepKind::kAssign:
+        return assign_expression(step);
+      case StepKind::kCopyRecord:
+        return copy_record(step);
+      case StepKind::kQuery:
+        return run_query(step);
+      case StepKind::kReturnNext:
+        return write_result_row();
+      case StepKind::kReturnQuery:
+        return return_query(step);
+      case StepKind::kRaise:
+        return raise_message(step);
+      default:
+        if (handled_error_ != nullptr) throw SqlError(*handled_error_);
+        throw_raised_error("0Z002", "RAISE without parameters cannot be used outside an exception handler");
+    }
+  }
+
+  [[noreturn]] static void throw_raised_error(std::string_view code, const std::string& message,
+                                              std::string detail = {}) {
+    SqlError error(code, message, std::move(detail));
+    error.is_raised = true;
+    throw std::move(error);
+  }
+
+  // The caller may wait, which it must not do inside a catch block.
+  static std::optional<SqlError> capture_error(absl::FunctionRef<void()> function) try {
+    function();
+    return std::nullopt;
+  } catch (SqlError& error) {
+    return std::move(error);
+  }
+
+  void declare_variable(const RoutineStep& step) {
+    RoutineValue& variable = frame_.variables[step.targets[0].variable_index];
+    variable = {};
+    if (!step.sql) return;
+    PlanPointer plan;
+    std::optional<SqlError> error = capture_error([&] { plan = frame_.prepare_sql(*step.sql).plan; });
+    bool is_record = routine_.variables[step.targets[0].variable_index].is_record && !step.fallback_sql;
+    if (error && step.fallback_sql && error->is_data_dependent())
+      is_record = !capture_error([&] { plan = frame_.prepare_sql(*step.fallback_sql).plan; });
+    if (plan == nullptr) throw std::move(*error);
+    variable = {RoutineFrame::make_row(*plan, {}, is_record), true};
+  }
+
+  [[nodiscard]] bool is_scalar(const VariableReference& target) const {
+    const RoutineValue& variable = frame_.variables[target.variable_index];
+    return !target.field.empty() || !routine_.variables[target.variable_index].is_record ||
+           (variable.has_fixed_types && variable.fields.size() == 1 && variable.fields[0].name.empty());
+  }
+
+  void assign_expression(const RoutineStep& step) {
+    RoutineFrame::Row row = frame_.evaluate_sql(*step.sql, frame_.list_target_types(step.targets));
+    if (row.size() != 1) throw_error(sqlstate::kSyntaxError, "an expression has {} columns", row.size());
+    if (!is_scalar(step.targets[0]) && !row[0].value.is_null())
+      throw_unsupported("assigning an expression to a record");
+    frame_.assign_row(step.targets, std::move(row));
+  }
+
+  void copy_record(const RoutineStep& step) {
+    const std::span target = std::span(step.targets).first(1);
+    const RoutineFrame::Row& row = frame_.variables[step.targets[1].variable_index].fields;
+    const RoutineFrame::TypeList types = frame_.list_target_types(target);
+    const auto has_type = [](const RoutineField& field, Type type) { return field.type.id == type.id; };
+    if (!types.empty() && !row.empty() && !std::ranges::equal(row, types, has_type))
+      throw_error(sqlstate::kDatatypeMismatch, "the record \"{}\" does not have the types of its target",
+                  step.targets[1].written_name);
+    frame_.assign_row(target, row);
+  }
+
+  // `dynamic_values` keeps the parameters of EXECUTE.
+  PreparedSql prepare_query(const RoutineStep& step, std::span<const Type> result_types,
+                            RoutineFrame::Row& dynamic_values) {
+    if (!step.is_dynamic) return frame_.prepare_sql(*step.sql, result_types);
+    dynamic_values = frame_.evaluate_sql(*step.sql);
+    return frame_.prepare_dynamic_sql(dynamic_values, result_types);
+  }
+
+  void run_query(const RoutineStep& step) {
+    RoutineFrame::Row dynamic_values;
+    const PreparedSql prepared = prepare_query(step, frame_.list_target_types(step.targets), dynamic_values);
+    const Plan& plan = *prepared.plan;
+    const bool has_targets = !step.targets.empty();
+    if (plan.returns_rows && !has_targets && !step.discards_rows)
+      throw_error(sqlstate::kSyntaxError, "query has no destination for result data");
+    if (!plan.returns_rows && has_targets)
+      throw_error(sqlstate::kSyntaxError, "INTO used with a command that cannot return data");
+    const bool allows_one_row =
+        step.is_strict || (!step.is_dynamic && !std::holds_alternative<QueryPlan>(plan.body->operation));
+    std::optional<RoutineFrame::Row> row;
+    uint64_t row_count = frame_.run_sql(prepared, [&](std::span<const Value> values) {
+      if (!has_targets) return true;
+      if (row && allows_one_row)
+        throw_raised_error(sqlstate::kTooManyRows, "query returned more than one row");
+      if (row) return false;  // Stopping costs an exception, which a query of one row avoids.
+      row = RoutineFrame::make_row(plan, values, frame_.takes_field_names(step.targets));
+      return true;
+    });
+    if (!row && step.is_strict) throw_raised_error(sqlstate::kNoDataFound, "query returned no rows");
+    if (has_targets) {
+      row_count = row ? 1 : 0;
+      frame_.assign_row(step.targets, row ? std::move(*row) : RoutineFrame::make_row(plan, {}));
+    }
+    set_row_count(row_count);
+    if (!step.is_dynamic) set_found(row_count > 0);
+  }
+
+  void return_query(const RoutineStep& step) {
+    std::vector<Type> types;
+    types.reserve(function_.record.results.size());
+    for (const FunctionParameter& column : function_.record.results) types.push_back(column.get_type());
+    RoutineFrame::Row dynamic_values;
+    const PreparedSql prepared = prepare_query(step, types, dynamic_values);
+    if (prepared.plan->columns.size() != types.size()) {
+      throw_error(sqlstate::kDatatypeMismatch, "function {} returns {} columns, but its query has {}",
+                  function_.name, types.size(), prepared.plan->columns.size());
+    }
+    const uint64_t row_count = frame_.run_sql(prepared, [&](std::span<const Value> values) {
+      if (std::exchange(has_written_row_, true) && !function_.record.returns_set) return false;
+      // The values may belong to the buffers of the query, which its end releases.
+      const RoutineFrame::Row row = RoutineFrame::make_row(*prepared.plan, values);
+      std::vector<Value> copies;
+      std::ranges::transform(row, std::back_inserter(copies), &RoutineField::value);
+      emit_row(copies);
+      return true;
+    });
+    set_row_count(row_count);
+    set_found(row_count > 0);
+  }
+
+  [[nodiscard]] std::string format_field(const RoutineField& field) const {
+    return field.value.is_null() ? "<NULL>"
+                                 : format_value(field.type.id, field.value, frame_.context.time_zone);
+  }
+
+  void raise_message(const RoutineStep& step) {
+    const RoutineFrame::Row row = step.sql ? frame_.evaluate_sql(*step.sql) : RoutineFrame::Row();
+    std::span<const RoutineField> values = row;
+    const auto take_text = [&] {
+      if (values.empty()) throw_error(sqlstate::kSyntaxError, "too few parameters specified for RAISE");
+      return format_field(std::exchange(values, values.subspan(1)).front());
+    };
+    std::string message;
+    for (size_t index = 0; index < step.text.size(); ++index) {
+      const bool is_escape = step.text.compare(index, 2, "%%") == 0;
+      message += step.text[index] == '%' && !is_escape ? take_text() : std::string(1, step.text[index]);
+      check_value_size(message.size());
+      if (is_escape) ++index;
+    }
+    std::string code = step.error_code;
+    std::string detail;
+    for (const std::string& option : step.options) {
+      std::string text = take_text();
+      const bool is_code =
+          text.size() == 5 &&
+          text.find_first_not_of("0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ") == std::string::npos;
+      if (option == "errcode" && !code.empty()) code = is_code ? text : get_condition_code(text);
+      if (option == "message" || (option == "errcode" && message.empty())) message = text;
+      if (option == "detail") detail = std::move(text);
+    }
+    // The server itself acts on these codes, for example by a retry.
+    if (code.starts_with("40") || code.starts_with("57") || code.starts_with("08") ||
+        code.starts_with("00") || code.starts_with("72"))
+      throw_unsupported(fmt::format("RAISE with the SQLSTATE {}", code));
+    if (!code.empty()) throw_raised_error(code, message.empty() ? code : message, std::move(detail));
+    if (!caller_.is_in_trial) caller_.context.report_notice(sqlstate::kSuccessfulCompletion, message);
+  }
+
+  Jump run_loop(const RoutineStep& step, absl::FunctionRef<bool()> start_iteration) {
+    while (start_iteration()) {
+      caller_.add_cost(WorkMeter::kRowCost);
+      const Jump jump = run_steps(step.steps);
+      if (jump.is_taken() && (jump.kind == StepKind::kReturn || jump.target_depth != step.depth)) return jump;
+      // A missing page reads as no row, which could keep the loop from ending.
+      if (jump.kind == StepKind::kExit || (step.kind == StepKind::kLoop && caller_.is_incomplete())) break;
+    }
+    return {};
+  }
+
+  [[gnu::noinline]] Jump run_range_loop(const RoutineStep& step) {
+    const RoutineFrame::Row bounds = frame_.evaluate_sql(*step.sql);
+    if (std::ranges::any_of(bounds, [](const RoutineField& bound) { return bound.value.is_null(); }))
+      throw_error(sqlstate::kNullValueNotAllowed, "a bound or the step of a FOR loop is null");
+    const int64_t distance = bounds[2].value.get_integer();
+    if (distance <= 0)
+      throw_error(sqlstate::kInvalidParameterValue, "BY value of FOR loop must be greater than zero");
+    const int64_t direction = step.is_reverse ? -1 : 1;
+    int64_t iteration_count = 0;
+    const Jump jump = run_loop(step, [&] {
+      const int64_t value = bounds[0].value.get_integer() + iteration_count * distance * direction;
+      if ((value - bounds[1].value.get_integer()) * direction > 0) return false;
+      frame_.set_variable(step.targets[0].variable_index, TypeId::kInteger, Value::make_integer(value));
+      ++iteration_count;
+      return true;
+    });
+    set_found(iteration_count > 0);
+    return jump;
+  }
+
+  // The rows are read first, so that they do not depend on what the body changes.
+  [[gnu::noinline]] Jump run_query_loop(const RoutineStep& step) {
+    RoutineFrame::Row dynamic_values;
+    const PreparedSql prepared = prepare_query(step, frame_.list_target_types(step.targets), dynamic_values);
+    RowBuffer rows("a FOR loop over a query");
+    frame_.run_sql(prepared, [&](std::span<const Value> values) {
+      buffer_row(values, rows);
+      return true;
+    });
+    std::span<const ByteSpan> remaining_rows = rows.get_rows();
+    const Jump jump = run_loop(step, [&] {
+      if (remaining_rows.empty()) return false;
+      const ByteSpan row = std::exchange(remaining_rows, remaining_rows.subspan(1)).front();
+      frame_.assign_row(step.targets, RoutineFrame::make_row(*prepared.plan, decode_buffered_row(row)));
+      return true;
+    });
+    set_found(!rows.get_rows().empty());
+    return jump;
+  }
+
+  static Value load_value_bytes(Value value) {
+    return value.get_size() == 0 ? value : Value::make_bytes(value.get_bytes());
+  }
+
+  // A run cannot undo its writes. So the steps run on an overlay first, and again for real if they succeed.
+  // The rows that a failed trial has returned remain in the result.
+  std::optional<SqlError> try_steps(const RoutineStep& step) {
+    RowBuffer rows("the result of a function");
+    std::optional<SqlError> error = run_trial(step, rows);
+    if (!error) return error;
+    for (const ByteSpan row : rows.get_rows()) emit_row(decode_buffered_row(row));
+    return error;
+  }
+
+  std::optional<SqlError> run_trial(const RoutineStep& step, RowBuffer& rows) {
+    finish_restructuring(*frame_.run);
+    const auto overlay = std::make_unique<SavepointPages>(*frame_.run);
+    overlay->push_level();
+    std::vector<RoutineValue> variables = frame_.variables;
+    const absl::Cleanup restore_run = [this, run = frame_.run, was_in_trial = caller_.is_in_trial,
+                                       outer_rows = trial_rows_] {
+      frame_.run = run;
+      caller_.is_in_trial = was_in_trial;
+      trial_rows_ = outer_rows;
+    };
+    frame_.run = &overlay->wrap_run(*frame_.run);
+    caller_.is_in_trial = true;
+    trial_rows_ = &rows;
+    std::optional<SqlError> error = capture_error([&] { run_steps(step.steps); });
+    if (!error) frame_.variables = std::move(variables);
+    return error;
+  }
+
+  [[gnu::noinline]] Jump run_guarded_block(const RoutineStep& step) {
+    Jump jump;
+    std::optional<SqlError> error =
+        step.may_write ? try_steps(step) : capture_error([&] { jump = run_steps(step.steps); });
+    if (!error) return step.may_write ? run_steps(step.steps) : jump;
+    const auto handler = std::ranges::find_if(
+        step.branches, [&](const RoutineBranch& branch) { return matches_handler(branch, *error); });
+    if (handler == step.branches.end()) throw std::move(*error);
+    const absl::Cleanup restore_error = [this, outer_error = handled_error_] {
+      handled_error_ = outer_error;
+    };
+    handled_error_ = &*error;
+    set_error_variables();
+    return run_steps(handler->steps);
+  }
+
+  void set_error_variables() {
+    frame_.set_variable(routine_.get_variable_index(Routine::kErrorCode), TypeId::kText,
+                        Value::make_bytes(handled_error_->code));
+    frame_.set_variable(routine_.get_variable_index(Routine::kErrorMessage), TypeId::kText,
+                        Value::make_bytes(handled_error_->what()));
+  }
+
+  Execution& caller_;
+  const StoredFunction& function_;
+  const Routine& routine_;
+  RoutineFrame frame_;
+  ResultWriter write_row_;
+  bool has_written_row_ = false;
+  RowBuffer* trial_rows_ = nullptr;  // Of the innermost trial.
+  const SqlError* handled_error_ = nullptr;
+};
+
+}  // namespace
+
+void run_function(Execution& caller, const StoredFunction& function, std::span<const Value> arguments,
+                  absl::FunctionRef<void(std::span<const Value>)> write_row) {
+  if (!function.record.is_strict || std::ranges::none_of(arguments, &Value::is_null))
+    return RoutineRunner(caller, function, arguments, write_row).run_routine();
+  if (!function.record.returns_set)
+    write_row(std::vector<Value>(std::max<size_t>(function.record.results.size(), 1)));
+}
+
+}  // namespace redoguard::sql

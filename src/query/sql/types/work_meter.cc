@@ -1,0 +1,15 @@
+#include "query/sql/types/work_meter.h"
+
+#include <thread>
+
+#include "common/base/time.h"
+
+namespace redoguard::sql {
+
+// The sleep is shorter than the work of one slice, so the thread is as responsive as if it computed.
+void WorkMeter::wait_for_poll_interval() {
+  std::this_thread::sleep_for(50us);
+  end_slice();
+}
+
+}  // namespace redoguard::sql

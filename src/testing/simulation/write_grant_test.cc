@@ -1,0 +1,230 @@
+// The synchronous standby grants the write lease, and every promotion must end those grants.
+
+#include "common/protocol/grant_messages.h"
+#include "testing/simulation/test_commands.h"
+
+namespace redoguard {
+namespace {
+
+// From the processes of `site` to all members of the store.
+void set_store_cut(Scenario& scenario, const std::string& site, bool is_cut) {
+  Network& network = scenario.environment.get_network();
+  for (const Host& host : scenario.cluster.list_processes(site)) {
+    for (const std::string& other : scenario.cluster.list_sites()) {
+      const Host member = MemoryStore::get_member_host(other);
+      is_cut ? network.cut_link(host, member) : network.heal_link(host, member);
+      is_cut ? network.cut_link(member, host) : network.heal_link(member, host);
+    }
+  }
+}
+
+// Between the processes of two sites; the store keeps its majority.
+void set_process_cut(Scenario& scenario, const std::string& first_site, const std::string& second_site,
+                     bool is_cut) {
+  Network& network = scenario.environment.get_network();
+  for (const Host& first : scenario.cluster.list_processes(first_site)) {
+    for (const Host& second : scenario.cluster.list_processes(second_site)) {
+      is_cut ? network.cut_link(first, second) : network.heal_link(first, second);
+      is_cut ? network.cut_link(second, first) : network.heal_link(second, first);
+    }
+  }
+}
+
+void set_city_isolation(Scenario& scenario, bool is_isolated) {
+  for (const char* site : {"a", "b"}) {
+    set_store_cut(scenario, site, is_isolated);
+    set_process_cut(scenario, site, "c", is_isolated);
+  }
+}
+
+void require_commits(Scenario& scenario, Duration duration) {
+  Scheduler& scheduler = scenario.environment.get_scheduler();
+  for (const Duration end_time = scheduler.get_time() + duration; scheduler.get_time() < end_time;) {
+    if (!scenario.workload.wait_for_commit(500ms))
+      throw Violation("no commit: {}", scenario.cluster_operator.describe_status());
+    scenario.run_for(100ms);
+  }
+}
+
+void forbid_second_primary(Scenario& scenario, const std::string& site, Duration duration) {
+  const auto are_both_writable = [&] { return is_writable(scenario, "a") && is_writable(scenario, site); };
+  if (scenario.environment.get_scheduler().run_until(are_both_writable, duration))
+    throw Violation("two primaries: sites a and {}", site);
+}
+
+const FailoverOptions kForcedOptions{true, {}, ProtectionMode::kMaximumPerformance};
+
+TEST(WriteGrantTest, CommitsContinueWithoutTheStore) {
+  for (const bool has_site_d : {false, true}) {
+    check_scenario(
+        [](Scenario& scenario) {
+          // An audit in the smallest slices holds all accounts for longer than the limit of a commit.
+          scenario.workload.stop_clients();
+          settle_cluster(scenario);
+          scenario.cluster.get_store().start_outage(9s);
+          require_commits(scenario, 4s);
+          scenario.cluster.stop_host({"a", {1}});
+          scenario.cluster.start_host({"a", {1}});
+          scenario.run_for(2s);
+          require_commits(scenario, 6s);
+          EXPECT_EQ(scenario.cluster_operator.get_configuration().epoch, Epoch{1});
+        },
+        {.has_site_d = has_site_d});
+  }
+}
+
+// With all clients, whose audits can delay a payment, so the limit is on the lease instead of a commit.
+TEST(WriteGrantTest, LoadedPrimaryKeepsItsLeasesWithoutTheStore) {
+  check_scenario([](Scenario& scenario) {
+    settle_cluster(scenario);
+    scenario.run_until_all_writable("a");
+    const std::vector<Host> instances = scenario.cluster.list_instances("a");
+    const auto has_lapsed = [&] {
+      return std::ranges::any_of(instances, [&](const Host& host) {
+        return scenario.workload.get_access_mode(host) != AccessMode::kReadWrite;
+      });
+    };
+    scenario.cluster.get_store().start_outage(2s);
+    const auto first_index = std::ssize(scenario.history.attempts);
+    scenario.workload.start_burst(50ms);
+    EXPECT_FALSE(scenario.environment.get_scheduler().run_until(has_lapsed, 3s));
+    EXPECT_TRUE(std::any_of(
+        scenario.history.attempts.begin() + first_index, scenario.history.attempts.end(),
+        [](const CommitAttempt& attempt) { return attempt.outcome == CommitOutcome::kCommitted; }));
+  });
+}
+
+TEST(WriteGrantTest, NewPrimaryNeedsNoStoreOnceItHasOpened) {
+  for (const bool is_failover : {false, true}) {
+    check_scenario(
+        [&](Scenario& scenario) {
+          scenario.workload.stop_clients();
+          settle_cluster(scenario);
+          is_failover ? scenario.stop_site("a") : scenario.cluster_operator.start_switchover("b");
+          scenario.run_until_primary("b");
+          scenario.cluster.get_store().start_outage(4s);
+          scenario.run_for(failure_timing::kWriteLeaseDuration);
+          require_commits(scenario, 2s);
+          if (is_failover) scenario.start_site("a");
+        },
+        {.has_site_d = is_failover});
+  }
+}
+
+TEST(WriteGrantTest, PrimaryWithoutTheStoreIsReplacedOnlyWhenItLosesItsStandby) {
+  check_scenario([](Scenario& scenario) {
+    settle_cluster(scenario);
+    set_store_cut(scenario, "a", true);
+    require_commits(scenario, 8s);
+    scenario.expect_primary("a", true);
+    // Its requests for grants still arrive.
+    scenario.set_one_way_cut("b", "a", true);
+    scenario.run_until_primary("b", 3s);
+    scenario.expect_no_writable_instance("a");
+    scenario.set_one_way_cut("b", "a", false);
+    set_store_cut(scenario, "a", false);
+  });
+}
+
+TEST(WriteGrantMutationTest, IsolatedCityRulesOutAForcedPromotion) {
+  check_scenario_with_mutation(
+      [](Scenario& scenario) {
+        settle_cluster(scenario);
+        set_city_isolation(scenario, true);
+        scenario.run_for(2s);
+        const std::string output =
+            run_command(scenario, {}, &OperatorClient::promote_site, std::string("c"), kForcedOptions);
+        forbid_second_primary(scenario, "c", 1s);
+        EXPECT_NE(output.find("--storage-off"), std::string::npos) << output;
+        require_commits(scenario, 1s);
+        set_city_isolation(scenario, false);
+      },
+      {.mutation = Mutation::kForceWithoutFence}, "two primaries");
+}
+
+// Site c reaches only the storage of `site`.
+void force_promotion_through(Scenario& scenario, const std::string& site) {
+  settle_cluster(scenario);
+  set_city_isolation(scenario, true);
+  Network& network = scenario.environment.get_network();
+  const auto set_storage_cut = [&](bool is_cut) {
+    for (const Host& host : scenario.cluster.list_instances("c")) {
+      is_cut ? network.cut_link(host, {site}) : network.heal_link(host, {site});
+      is_cut ? network.cut_link({site}, host) : network.heal_link({site}, host);
+    }
+  };
+  set_storage_cut(false);
+  scenario.run_for(3s);
+  scenario.cluster_operator.start_failover("c", kForcedOptions);
+  forbid_second_primary(scenario, "c", 3s);
+  EXPECT_TRUE(is_writable(scenario, "c"));
+  set_storage_cut(true);
+  set_city_isolation(scenario, false);
+}
+
+TEST(WriteGrantTest, ForcedPromotionFencesTheOneCitySiteThatItReaches) {
+  for (const char* site : {"a", "b"})
+    check_scenario([&](Scenario& scenario) { force_promotion_through(scenario, site); });
+}
+
+TEST(WriteGrantMutationTest, StandbyThatWasStatedOffGrantsNothingAfterItsRestart) {
+  check_scenario_with_mutation(
+      [](Scenario& scenario) {
+        settle_cluster(scenario);
+        set_city_isolation(scenario, true);
+        scenario.cluster.stop_host({"b"});
+        FailoverOptions options = kForcedOptions;
+        options.storage_off_sites = {"b"};
+        scenario.run_for(2s);
+        scenario.cluster_operator.start_failover("c", options);
+        scenario.run_until_primary("c");
+        scenario.cluster.start_host({"b"});
+        forbid_second_primary(scenario, "c", 3s);
+        set_city_isolation(scenario, false);
+      },
+      {.mutation = Mutation::kRestartedStandbyGrants}, "two primaries");
+}
+
+TEST(WriteGrantMutationTest, IsolationTimeoutBoundsCommitsAndAllowsAForcedPromotion) {
+  check_scenario_with_mutation(
+      [](Scenario& scenario) {
+        settle_cluster(scenario);
+        set_city_isolation(scenario, true);
+        require_commits(scenario, 1500ms);
+        scenario.cluster_operator.start_failover("c", kForcedOptions);
+        forbid_second_primary(scenario, "c", 7s);
+        EXPECT_TRUE(is_writable(scenario, "c"));
+        set_city_isolation(scenario, false);
+      },
+      {.mutation = Mutation::kSkipGrantWait,
+       .adjust_settings = [](ClusterSettings& settings) { settings.instance.agent.isolation_timeout = 4s; }},
+      "two primaries");
+}
+
+TEST(WriteGrantTest, FailoverFollowsItsTimeoutAndACutBetweenTheMembersCausesNone) {
+  for (const Duration timeout : {250ms, 1000ms}) {
+    check_scenario(
+        [&](Scenario& scenario) {
+          scenario.workload.stop_clients();
+          settle_cluster(scenario);
+          scenario.run_for(2s);
+          set_process_cut(scenario, "a", "b", true);
+          scenario.run_for(2s);
+          set_process_cut(scenario, "a", "b", false);
+          scenario.expect_primary("a", true);
+          settle_cluster(scenario);
+          scenario.run_for(3s);
+          for (const Host& host : scenario.cluster.list_processes("a")) scenario.cluster.pause_host(host);
+          scenario.run_for(timeout - 50ms);
+          EXPECT_FALSE(is_writable(scenario, "b"));
+          scenario.run_until_primary("b", 250ms);
+          for (const Host& host : scenario.cluster.list_processes("a")) scenario.cluster.resume_host(host);
+        },
+        {.adjust_settings =
+             [&](ClusterSettings& settings) { settings.instance.agent.failover_timeout = timeout; },
+         .has_site_d = true});
+  }
+}
+
+}  // namespace
+}  // namespace redoguard

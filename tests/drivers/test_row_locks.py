@@ -1,0 +1,108 @@
+"""Row locks on a cluster: the comparison with PostgreSQL, and sessions on different instances."""
+
+import itertools
+import time
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import psycopg
+
+from harness import Cluster, PostgresServer
+
+Connection = psycopg.Connection[Any]
+LOCKING_CLAUSES = ["FOR KEY SHARE", "FOR SHARE", "FOR NO KEY UPDATE", "FOR UPDATE"]
+KEY_STATEMENTS = [
+    *(f"SELECT rank FROM jobs WHERE id = 2 {clause}" for clause in LOCKING_CLAUSES),
+    "UPDATE jobs SET rank = 9 WHERE id = 2 RETURNING id",
+    "UPDATE jobs SET code = 9 WHERE id = 2 RETURNING id",
+    "UPDATE jobs SET id = 9 WHERE id = 2 RETURNING id",
+    "DELETE FROM jobs WHERE id = 2 RETURNING id",
+    "INSERT INTO jobs VALUES (2) ON CONFLICT (id) DO UPDATE SET rank = 9 RETURNING id",
+]
+SCAN_STATEMENTS = [
+    "SELECT id FROM jobs ORDER BY rank LIMIT 1 FOR UPDATE",
+    "SELECT id FROM jobs ORDER BY -id LIMIT 1 OFFSET 1 FOR UPDATE",
+    "SELECT note FROM jobs WHERE id % 2 = 1 FOR SHARE",
+    "SELECT current_user FROM jobs WHERE code = 2 FOR UPDATE",
+    "SELECT id FROM jobs WHERE id = 2 AND rank = 9 FOR UPDATE",
+    "UPDATE jobs SET note = note || 'y' WHERE rank > 1 RETURNING id",
+    "SELECT 1 FROM jobs WHERE id = 1 FOR UPDATE; SAVEPOINT s; SELECT 1 FROM jobs FOR UPDATE; ROLLBACK TO s",
+]
+
+
+def is_blocked(connection: Connection, statement: str) -> bool:
+    try:
+        connection.execute(statement, prepare=False)
+    except psycopg.errors.LockNotAvailable:
+        return True
+    except psycopg.errors.UniqueViolation:
+        pass
+    return False
+
+
+def list_conflicts(holder: Connection, waiter: Connection) -> list[tuple[str, str]]:
+    holder.execute(
+        "CREATE TABLE jobs (id int PRIMARY KEY, rank int, code int UNIQUE, note text);"
+        "CREATE INDEX ON jobs (rank);"
+        "INSERT INTO jobs VALUES (1, 3, 1, repeat('x', 20000)), (2, 2, 2, ''), (3, 1, 3, '')"
+    )
+    waiter.execute("SET lock_timeout = 1")
+    cases = [(statement, KEY_STATEMENTS[: len(LOCKING_CLAUSES)]) for statement in KEY_STATEMENTS]
+    updates = [f"UPDATE jobs SET rank = rank WHERE id = {row_id}" for row_id in (1, 2, 3)]
+    cases += [(statement, updates) for statement in SCAN_STATEMENTS]
+    cases.append((KEY_STATEMENTS[0], ["TRUNCATE jobs", "DROP TABLE jobs", "CREATE INDEX ON jobs (code, id)"]))
+    inserts = [f"INSERT INTO jobs (id, code) VALUES ({row})" for row in ("2, 8", "8, 2")]
+    cases += [(statement, inserts) for statement in (KEY_STATEMENTS[3], KEY_STATEMENTS[7])]
+    upsert = "INSERT INTO jobs VALUES ({}, 0, 7) ON CONFLICT (code) DO UPDATE SET rank = 9 RETURNING id"
+    cases.append((upsert.format(7), [upsert.format(8)]))
+    conflicts = []
+    for statement, probes in cases:
+        holder.execute(f"BEGIN; {statement}", prepare=False)
+        conflicts += [(statement, probe) for probe in probes if is_blocked(waiter, probe)]
+        # The second statement waits until the locks are released.
+        holder.execute("ROLLBACK; SELECT 1 FROM jobs FOR UPDATE", prepare=False)
+    holder.execute("DROP TABLE jobs")
+    return conflicts
+
+
+def test_statements_conflict_as_in_postgresql(shared_cluster: Cluster, postgres: PostgresServer) -> None:
+    with postgres.connect() as holder, postgres.connect() as waiter:
+        expected_conflicts = list_conflicts(holder, waiter)
+    with shared_cluster.connect("a.2") as holder, shared_cluster.connect("a.3") as waiter:
+        assert list_conflicts(holder, waiter) == expected_conflicts
+
+
+def test_locks_on_many_rows_block_writers_on_another_instance(shared_cluster: Cluster) -> None:
+    with shared_cluster.connect("a.2") as holder, shared_cluster.connect("a.3") as waiter:
+        holder.execute("CREATE TABLE locked_rows (id int PRIMARY KEY, value int)")
+        with holder.cursor().copy("COPY locked_rows (id) FROM STDIN") as copy:
+            copy.write("".join(f"{row_id}\n" for row_id in range(6000)))
+        waiter.execute("SET lock_timeout = 1")
+        with holder.transaction():
+            assert holder.execute("SELECT id FROM locked_rows WHERE id > 0 FOR UPDATE").rowcount == 5999
+            for condition in ("id = 0", "id = 1", "id = 5999", "true"):
+                statement = f"UPDATE locked_rows SET value = 1 WHERE {condition}"
+                assert is_blocked(waiter, statement) == (condition != "id = 0")
+        holder.execute("DROP TABLE locked_rows")
+
+
+def test_outbox_workers_deliver_each_message_once(shared_cluster: Cluster) -> None:
+    message_ids = list(range(12))
+    delivered_ids: list[int] = []
+
+    def run_worker(instance: str, column: str) -> None:
+        claim = f"SELECT id, {column} FROM outbox WHERE NOT is_sent ORDER BY id LIMIT 1 FOR UPDATE"
+        with shared_cluster.connect(instance, autocommit=False) as connection:
+            while row := connection.execute(claim).fetchone():
+                delivered_ids.append(row[0])
+                time.sleep(0.25 if row[0] == 0 else 0)  # The duration of the delivery.
+                connection.execute("UPDATE outbox SET is_sent = true WHERE id = %s", [row[0]])
+                connection.commit()
+
+    with shared_cluster.connect() as connection, ThreadPoolExecutor(4) as pool:
+        connection.execute("CREATE TABLE outbox (id int PRIMARY KEY, is_sent boolean DEFAULT false)")
+        connection.execute("INSERT INTO outbox VALUES " + ",".join(f"({key})" for key in message_ids))
+        # A session function makes the claim run on a snapshot.
+        list(pool.map(run_worker, ["a.1", "a.2", "a.3", "a.4"], itertools.cycle(["is_sent", "current_user"])))
+        connection.execute("DROP TABLE outbox")
+    assert delivered_ids == message_ids

@@ -1,0 +1,37 @@
+"""A site replaces its corrupt pages with those of another site, without an operator."""
+
+import psycopg
+
+from faults.site_damage import SETTINGS, create_marker_table, damage_page, run_statement, wait_for_checkpoints
+from harness import wait_until
+
+
+def test_corrupt_pages_are_repaired_online(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS | {"automatic_page_repair": True})
+    markers = {name: create_marker_table(cluster, name) for name in ("selected", "verified", "updated")}
+    wait_for_checkpoints(cluster, "a", "abc")
+    # Replaces the content of the double-write files.
+    create_marker_table(cluster, "other")
+    wait_for_checkpoints(cluster, "a", "abc")
+
+    cluster.run_dev("stop", "a.1")
+    damage_page(cluster, "a", markers["selected"])
+    cluster.run_dev("start", "a.1")
+    cluster.wait_for_primary("a")
+    assert run_statement(cluster, "a", "SELECT note FROM selected") == [(markers["selected"],)]
+
+    damage_page(cluster, "b", markers["verified"])
+    assert "site b repaired 1 damaged pages" in cluster.run_command("verify").stdout
+
+    # No other site stores the version that c has lost.
+    cluster.run_dev("stop", "c.1")
+    damage_page(cluster, "c", markers["updated"])
+    run_statement(cluster, "a", "UPDATE updated SET note = 'new note'")
+    wait_for_checkpoints(cluster, "a", "ab")
+    cluster.run_dev("start", "c.1")
+    wait_until(
+        lambda: run_statement(cluster, "c", "SELECT note FROM updated") == [("new note",)],
+        "the repaired row on c",
+        ignored=(psycopg.Error,),
+    )
+    assert "identical on sites a, b, c" in cluster.run_command("verify").stdout

@@ -1,0 +1,87 @@
+"""Sequences and the other objects of the catalog across instances and a forced failover."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from faults.test_exports import promote_c
+from harness import wait_until
+
+INSERT = "INSERT INTO bank.entries (state, details) VALUES ('open', '{\"a\": 1}') RETURNING entry_id"
+
+
+def insert_entries(cluster, instance, count):
+    with cluster.connect(instance) as connection:
+        return [connection.execute(INSERT).fetchone()[0] for _ in range(count)]
+
+
+def take_tickets(cluster, instance, count):
+    with cluster.connect(instance) as connection:
+        rows = connection.execute(f"SELECT nextval('tickets') FROM generate_series(1, {count})")
+        return [ticket for (ticket,) in rows]
+
+
+def test_no_value_is_issued_twice_after_forced_failovers(start_cluster):
+    cluster = start_cluster(instance_count=2, settings={"assisted_shipping": "false"})
+
+    def dump_redo():
+        return cluster.run_command("redo", "dump", "--site", "c").stdout
+
+    with cluster.connect("a.1") as connection:
+        connection.execute(
+            "CREATE SEQUENCE tickets AS smallint;"
+            "CREATE SCHEMA bank; CREATE TYPE state AS ENUM ('open');"
+            "CREATE TABLE bank.accounts (account_id int PRIMARY KEY); INSERT INTO bank.accounts VALUES (1);"
+            "CREATE TABLE bank.entries (entry_id serial PRIMARY KEY, state state, details jsonb,"
+            " account_id int DEFAULT 1 REFERENCES bank.accounts, rate float8 DEFAULT 0.5,"
+            " due time DEFAULT '12:30', tags text[] DEFAULT '{a,b}')"
+        )
+    issued_ids = insert_entries(cluster, "a.1", 1)
+    assert issued_ids == [1]
+    wait_until(lambda: "12:30" in dump_redo(), "the first entry on c")
+    (line,) = [line for line in dump_redo().splitlines() if '"insert"' in line and "12:30" in line]
+    (change,) = json.loads(line)["changes"]
+    assert change["table"] == "bank.entries"
+    expected_values = dict(state="open", details='{"a": 1}', due="12:30:00", tags="{a,b}", rate="0.5")
+    assert {name: change["values"][name] for name in expected_values} == expected_values
+
+    for instance in ("a.1", "a.2"):
+        cluster.run_dev("link", instance, "c", "--cut")
+    with ThreadPoolExecutor(4) as executor:
+        for ids in executor.map(lambda instance: insert_entries(cluster, instance, 25), ["a.1", "a.2"] * 2):
+            issued_ids += ids
+    assert len(set(issued_ids)) == 101
+    # The lost commits use a large part of a range, and include every reservation of the sequence.
+    tickets = take_tickets(cluster, "a.1", 20_000)
+
+    promote_c(cluster)
+    cluster.wait_for_primary("c")
+    new_ids = insert_entries(cluster, "c.1", 5)
+    assert min(new_ids) > max(issued_ids)
+    tickets += take_tickets(cluster, "c.1", 720)
+    assert len(set(tickets)) == len(tickets)
+    with cluster.connect("c.1") as connection:
+        with pytest.raises(psycopg.errors.SequenceGeneratorLimitExceeded, match="forced failovers"):
+            connection.execute("SELECT nextval('tickets')")
+        connection.execute("ALTER SEQUENCE tickets AS bigint; CREATE SEQUENCE receipts")
+        assert connection.execute("SELECT nextval('tickets')").fetchone()[0] > 2**15
+        assert connection.execute("SELECT nextval('receipts')").fetchone() == (1,)
+        assert connection.execute("SELECT count(*) FROM bank.entries").fetchone() == (6,)
+        with pytest.raises(psycopg.errors.ForeignKeyViolation):
+            connection.execute("DELETE FROM bank.accounts")
+
+    # Site a has not seen the promotion of c, so its own starts a second history.
+    cluster.run_dev("kill", "c")
+    for site in ("a", "b"):
+        cluster.run_dev("start", site)
+    failover = "failover --to a --sites-off c --accept-data-loss".split()
+    wait_until(lambda: cluster.run_command(*failover), "the promotion of a", ignored=(RuntimeError,))
+    cluster.wait_for_primary("a")
+    fork_ids = insert_entries(cluster, "a.1", 5)
+    assert min(fork_ids) > max(issued_ids)
+    # Each site has its own 47 million values.
+    assert abs(fork_ids[0] - new_ids[0]) > 47_000_000
+    tickets += take_tickets(cluster, "a.1", 720)
+    assert len(set(tickets)) == len(tickets)

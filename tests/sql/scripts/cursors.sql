@@ -1,0 +1,64 @@
+-- Cursors and LOCK TABLE.
+CREATE TABLE items (id int PRIMARY KEY, note text)
+INSERT INTO items SELECT n, 'item ' || n FROM generate_series(1, 700) n
+DECLARE outside CURSOR FOR SELECT 1
+FETCH missing
+CLOSE missing
+LOCK TABLE items IN ACCESS SHARE MODE
+BEGIN
+LOCK TABLE items IN ACCESS SHARE MODE
+DECLARE ordered NO SCROLL CURSOR FOR SELECT * FROM items ORDER BY id
+DECLARE "Other Name" CURSOR WITHOUT HOLD FOR WITH small AS (SELECT id FROM items WHERE id < 4) SELECT sum(id) FROM small
+FETCH ordered
+FETCH FORWARD 3 FROM ordered
+DELETE FROM items WHERE id IN (2, 6)
+FETCH 2 IN ordered
+FETCH ALL "Other Name"
+FETCH ALL "Other Name"
+MOVE 300 ordered
+FETCH RELATIVE 4 ordered
+FETCH ABSOLUTE 320 ordered
+DECLARE after_write CURSOR FOR SELECT id FROM items WHERE id < 8 ORDER BY id
+UPDATE items SET id = -id WHERE id = 7
+FETCH ALL after_write
+FETCH ALL ordered
+FETCH ordered
+CLOSE ordered
+DECLARE ordered CURSOR FOR SELECT 1 / (3 - n) FROM generate_series(1, 2) n
+MOVE ALL ordered
+COMMIT
+FETCH ordered
+SELECT count(*), min(id) FROM items
+BEGIN
+DECLARE first NO SCROLL CURSOR FOR SELECT id FROM items ORDER BY id
+SAVEPOINT before_second
+DECLARE second CURSOR FOR SELECT id FROM items ORDER BY id
+FETCH 3 first
+ROLLBACK TO before_second
+FETCH first
+FETCH second
+ROLLBACK TO before_second
+DECLARE first CURSOR FOR SELECT 1
+ROLLBACK TO before_second
+FETCH ABSOLUTE 1 first
+ROLLBACK
+BEGIN
+LOCK TABLE missing IN ACCESS SHARE MODE
+ROLLBACK
+DECLARE held CURSOR WITH HOLD FOR SELECT id FROM items ORDER BY id
+DELETE FROM items WHERE id > 5
+FETCH 10 held
+BEGIN
+DECLARE abandoned CURSOR WITH HOLD FOR SELECT id FROM items ORDER BY id
+MOVE 600 held
+ROLLBACK
+FETCH abandoned
+FETCH ALL held
+CLOSE held
+FETCH held
+DECLARE held CURSOR WITH HOLD FOR SELECT 1
+CLOSE ALL
+FETCH held
+unsupported: DECLARE scrolling SCROLL CURSOR WITH HOLD FOR SELECT 1
+unsupported: FETCH PRIOR held
+unsupported: LOCK TABLE items

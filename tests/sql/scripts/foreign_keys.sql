@@ -1,0 +1,118 @@
+CREATE TABLE p (id int PRIMARY KEY, code text UNIQUE, n int)
+CREATE TABLE c (id int PRIMARY KEY, p_id bigint REFERENCES p, code varchar(5) REFERENCES p (code) ON UPDATE CASCADE ON DELETE SET NULL)
+CREATE TABLE bad (a int REFERENCES missing)
+CREATE TABLE bad (a int REFERENCES p (n))
+CREATE TABLE bad (a text REFERENCES p)
+CREATE TABLE bad (a int, b int, FOREIGN KEY (a, b) REFERENCES p)
+INSERT INTO p VALUES (1, 'a', 0), (2, 'b', 0), (3, NULL, 0)
+INSERT INTO c VALUES (1, 1, 'a'), (2, NULL, NULL), (3, 1, 'b')
+INSERT INTO c VALUES (4, 9, NULL)
+INSERT INTO c VALUES (4, 4294967297, NULL)
+INSERT INTO c VALUES (4, 1, 'z')
+INSERT INTO c SELECT g, g % 3 + 1 FROM generate_series(10, 100) g
+INSERT INTO c SELECT g, g / 50 FROM generate_series(101, 200) g
+DELETE FROM c WHERE id >= 10
+UPDATE c SET p_id = 9 WHERE id = 1
+UPDATE c SET p_id = 3 WHERE id = 2
+INSERT INTO c VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET p_id = 8
+DELETE FROM p WHERE id = 1
+UPDATE p SET id = 7 WHERE id = 1
+UPDATE p SET id = id, n = 1
+UPDATE p SET code = 'x' WHERE id = 1
+DELETE FROM p WHERE id = 2
+SELECT * FROM c ORDER BY id
+WITH added AS (INSERT INTO p VALUES (5) RETURNING id) INSERT INTO c SELECT 5, id FROM added
+BEGIN
+SELECT id FROM p WHERE id = 5 FOR UPDATE
+DELETE FROM p WHERE id = 5
+ROLLBACK
+TRUNCATE p
+DROP TABLE p
+ALTER TABLE p DROP CONSTRAINT p_code_key
+ALTER TABLE p RENAME TO parent
+ALTER TABLE parent RENAME id TO parent_id
+INSERT INTO c VALUES (6, 6)
+SELECT conname, contype, conkey, confkey, confupdtype, confdeltype, confrelid::regclass::text, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'c'::regclass ORDER BY 1
+SELECT constraint_name, constraint_type FROM information_schema.table_constraints WHERE table_schema = 'script' AND constraint_type <> 'CHECK' ORDER BY 1
+DROP TABLE parent CASCADE
+INSERT INTO c VALUES (6, 6)
+CREATE TABLE tree (id int PRIMARY KEY, parent_id int REFERENCES tree ON DELETE CASCADE ON UPDATE CASCADE)
+CREATE INDEX ON tree (parent_id)
+INSERT INTO tree VALUES (2, 1), (1, 1)
+INSERT INTO tree SELECT g, g - 1 FROM generate_series(3, 3000) g
+UPDATE tree SET id = -5 WHERE id = 5
+DELETE FROM tree WHERE id = 8
+SELECT * FROM tree ORDER BY id
+CREATE TABLE pair (a int, b text, PRIMARY KEY (a, b))
+CREATE TABLE uses (a int DEFAULT 0, b text DEFAULT 'none', FOREIGN KEY (b, a) REFERENCES pair (b, a) MATCH FULL ON DELETE SET DEFAULT ON UPDATE RESTRICT)
+INSERT INTO pair VALUES (1, 'x'), (2, 'y')
+INSERT INTO uses VALUES (1, 'x'), (NULL, NULL)
+INSERT INTO uses VALUES (1, NULL)
+INSERT INTO uses VALUES (1, 'y')
+UPDATE pair SET b = 'z' WHERE a = 1
+DELETE FROM pair WHERE a = 1
+INSERT INTO pair VALUES (0, 'none')
+DELETE FROM pair WHERE a = 1
+DELETE FROM pair WHERE a = 0
+SELECT * FROM uses
+CREATE TABLE late (id int PRIMARY KEY, tree_id int REFERENCES tree DEFERRABLE INITIALLY DEFERRED)
+INSERT INTO late VALUES (1, 50)
+BEGIN
+INSERT INTO late VALUES (1, 50)
+COMMIT
+BEGIN
+INSERT INTO late VALUES (1, 50), (2, 60)
+SELECT count(*) FROM late
+INSERT INTO tree VALUES (50)
+DELETE FROM late WHERE id = 2
+SAVEPOINT s
+INSERT INTO late VALUES (3, 70)
+ROLLBACK TO s
+COMMIT
+BEGIN
+DELETE FROM tree WHERE id = 50
+INSERT INTO tree VALUES (50)
+COMMIT
+BEGIN
+DELETE FROM tree WHERE id = 50
+COMMIT
+BEGIN
+INSERT INTO late VALUES (4, 80)
+CREATE TABLE unrelated (id int)
+COMMIT
+SELECT * FROM late
+BEGIN
+INSERT INTO late VALUES (5, 1)
+SET CONSTRAINTS late_tree_id_fkey IMMEDIATE
+SET CONSTRAINTS ALL DEFERRED
+INSERT INTO late VALUES (6, 81)
+SET CONSTRAINTS ALL IMMEDIATE
+ROLLBACK
+BEGIN
+INSERT INTO late VALUES (7, 82)
+SELECT id FROM tree WHERE id = 1 FOR UPDATE
+SELECT relname FROM pg_class WHERE relname = 'late'
+INSERT INTO tree VALUES (82)
+SET CONSTRAINTS ALL IMMEDIATE
+ROLLBACK
+CREATE TABLE loaded (id int PRIMARY KEY, tree_id int)
+INSERT INTO loaded SELECT g, CASE WHEN g = 4000 THEN 99 ELSE 1 END FROM generate_series(1, 5000) g
+ALTER TABLE loaded ADD FOREIGN KEY (tree_id) REFERENCES tree
+DELETE FROM tree WHERE id = 7
+ALTER TABLE loaded ADD CONSTRAINT unverified FOREIGN KEY (tree_id) REFERENCES tree NOT VALID
+INSERT INTO loaded VALUES (0, 99)
+ALTER TABLE loaded VALIDATE CONSTRAINT unverified
+DELETE FROM loaded WHERE id = 4000
+ALTER TABLE loaded VALIDATE CONSTRAINT unverified
+ALTER TABLE loaded ADD other_id int DEFAULT 99 REFERENCES tree
+ALTER TABLE loaded ADD other_id int DEFAULT 2 REFERENCES tree
+DELETE FROM tree WHERE id = 2
+CREATE TYPE color AS ENUM ('red', 'green')
+CREATE TABLE colors (name color PRIMARY KEY)
+CREATE TABLE cars (name color REFERENCES colors ON UPDATE CASCADE)
+INSERT INTO colors VALUES ('red')
+INSERT INTO cars VALUES ('red')
+INSERT INTO cars VALUES ('green')
+UPDATE colors SET name = 'green'
+DELETE FROM colors
+SELECT * FROM cars

@@ -1,0 +1,33 @@
+CREATE SEQUENCE calls
+CREATE TABLE call_log (id serial PRIMARY KEY)
+CREATE TABLE numbers (n int PRIMARY KEY)
+INSERT INTO numbers VALUES (1), (2), (3)
+CREATE FUNCTION log_call() RETURNS int LANGUAGE sql AS 'INSERT INTO call_log DEFAULT VALUES RETURNING id'
+SELECT log_call() BETWEEN 1 AND 1
+SELECT log_call() NOT BETWEEN 100 AND 200
+SELECT log_call() + 0 BETWEEN 0 AND 100
+SELECT count(*) FROM call_log
+SELECT CASE log_call() WHEN 0 THEN 'none' WHEN 6 THEN 'once' WHEN 7 THEN 'repeated' END
+SELECT nullif(log_call(), 0)
+SELECT CASE (SELECT log_call()) WHEN 0 THEN 'none' WHEN 8 THEN 'once' ELSE 'repeated' END
+SELECT nullif((SELECT log_call()), 0)
+SELECT (SELECT log_call()) BETWEEN 0 AND 100
+SELECT count(*) FROM call_log
+SELECT log_call() + 0 IN (0, -1, -2)
+SELECT log_call() + 0 IN (n, -n) FROM numbers
+SELECT (log_call(), 1) IN ((0, 1), (-1, 1))
+SELECT count(*) FROM call_log
+SELECT EXISTS (SELECT log_call())
+SELECT EXISTS (SELECT DISTINCT log_call() FROM numbers ORDER BY 1 LIMIT 2)
+SELECT n FROM numbers a WHERE NOT EXISTS (SELECT log_call() FROM numbers b WHERE b.n > a.n ORDER BY log_call())
+SELECT EXISTS (SELECT 1 / (n - n) FROM numbers)
+SELECT count(*) FROM call_log
+SELECT EXISTS (SELECT log_call() FROM numbers OFFSET 1)
+SELECT EXISTS (SELECT log_call(), count(*) FROM numbers)
+SELECT EXISTS (SELECT log_call() FROM numbers LIMIT 0)
+SELECT count(*) FROM call_log
+SELECT nextval('calls') BETWEEN 1 AND 1
+SELECT EXISTS (SELECT nextval('calls') FROM numbers)
+SELECT CASE nextval('calls') WHEN 0 THEN 'none' WHEN 3 THEN 'once' END
+SELECT coalesce(nextval('calls'), nextval('calls')), greatest(nextval('calls'), nextval('calls'))
+SELECT currval('calls')

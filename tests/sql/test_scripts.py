@@ -1,0 +1,48 @@
+"""Runs each file of scripts/ on RedoGuard and on PostgreSQL, one statement per line, in an empty schema."""
+
+from pathlib import Path
+
+import pytest
+
+from sql.comparison import UNSUPPORTED, read_statements, run_simple_query
+
+SCRIPT_NAMES = sorted(path.name for path in (Path(__file__).parent / "scripts").glob("*.sql"))
+UNSUPPORTED_PREFIX = "unsupported: "
+
+
+@pytest.mark.parametrize("parameters", [None, []], ids=["simple", "extended"])
+@pytest.mark.parametrize("script_name", SCRIPT_NAMES)
+def test_script(comparison, script_name, parameters):
+    statements = read_statements(f"scripts/{script_name}")
+    comparison.run_setup("CREATE SCHEMA script", "SET search_path = script")
+    try:
+        for statement in statements:
+            if statement.startswith(UNSUPPORTED_PREFIX):
+                query = statement.removeprefix(UNSUPPORTED_PREFIX).encode()
+                outcome = run_simple_query(comparison.connections[0], query, b"")
+                if outcome.sqlstate != UNSUPPORTED:
+                    comparison.differences.append(f"{statement}\n  {outcome}")
+            else:
+                comparison.compare_statement(
+                    statement,
+                    None if "; " in statement else parameters,
+                    is_ordered=" ORDER BY " in statement,
+                    compares_error_fields=True,
+                )
+    finally:
+        comparison.run_setup("ROLLBACK", "DROP SCHEMA IF EXISTS script, other CASCADE")
+    comparison.assert_no_difference(minimum_success_count=len(statements) // 2)
+
+
+@pytest.mark.parametrize("change", ["SELECT setval('numbers', 1000)", "DROP SEQUENCE IF EXISTS numbers"])
+def test_old_snapshot_does_not_restart_a_sequence(shared_cluster, change):
+    with shared_cluster.connect() as reader, shared_cluster.connect() as migration:
+        migration.execute("DROP SEQUENCE IF EXISTS numbers; CREATE SEQUENCE numbers")
+        values = [reader.execute("SELECT nextval('numbers')").fetchone()[0]]
+        with reader.transaction():
+            reader.execute("SELECT count(*) FROM pg_class")
+            migration.execute(change)
+            migration.execute(change)
+            values += [reader.execute("SELECT nextval('numbers')").fetchone()[0] for _ in range(12)]
+        migration.execute("DROP SEQUENCE IF EXISTS numbers")
+    assert values == list(range(1, 14))
