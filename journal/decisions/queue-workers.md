@@ -26,16 +26,25 @@ row and T's old rows, T commits, and X commits as of its earlier read. So a lock
 But a snapshot between the producer's commit and the worker's shows the new row beside the undelivered ones, which no serial order with the worker first
 explains. Preventing that means blocking the producer or failing the worker, because readers on standbys are unknown. RedoGuard promises serializability for read-only transactions too, so the design was removed.
 
-## SKIP LOCKED and NOWAIT, not built yet
+## SKIP LOCKED and NOWAIT
 
-- `RowLockObserver` gets `bool should_skip_row(key, strength)`, which the scan calls before sorting and LIMIT. On the writer it asks the lock table, also for remote keys.
-- The locking read returns the hashes of the rows that it has locked, and the session logs them with the statement. Every later run (locking read, replay, commit) skips all other rows, so new rows do not matter and the digest still covers the returned ones.
-- On a snapshot, `kLockRows` gets a flag with which it returns the rows that are unavailable or changed, and the trial is repeated without them.
-- `NOWAIT` is a `wait_timeout` of 0 for that statement, with 55P03.
+The ledger's outbox worker sets the requirement: no 40001 beside 30,000 inserts/s. It claims with `array_agg` over a subquery with `ORDER BY event_id LIMIT 100 FOR UPDATE SKIP LOCKED`,
+so the claimed keys must come from the plan, not from the result. The claim usually has fewer rows than its limit, and lower keys can arrive later.
 
-The ledger's outbox worker sets the requirement: 600 transactions/s beside 30,000 inserts/s, without 40001. It claims with `array_agg` over a subquery with
-`ORDER BY event_id LIMIT 100 FOR UPDATE SKIP LOCKED` on a partial index. So the claimed keys must come from the scan, not from the result.
-The claim usually has fewer rows than its limit, and lower keys can arrive later, so COMMIT must look up the claimed rows instead of repeating the scan.
+The run that takes the locks records hashes of the rows that `SKIP LOCKED` got and that `NOWAIT` was refused. The session logs them with the statement, and every later run repeats them.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where a row is skipped | In the lock operator, above the sort, which therefore loses its limit | In the scan, as first planned: it would try rows that a join or `LIMIT` drops later |
+| What is recorded | One set for the statement | A list for each run of the operator. It could stop every scan early, but would miss a new join partner of a claimed row |
+| The work of `COMMIT` | It repeats the scan up to the last claimed row, and not at all for an empty claim | Looking up the claimed keys, as first planned, needs a second plan with the same row order |
+| The identity of a row | Table name and key | The lock's key has the tree stamp, which differs in each run if the transaction creates the table |
+| A key that another instance has announced | Available, so the program goes to the coordinator | Skipping it. An announcement has no strength, and outlasts its lock by a gossip interval |
+| `NOWAIT` | A decision like `SKIP LOCKED` | A `wait_timeout` of 0, as first planned. It would apply to all locks of the program, and PL/pgSQL could not handle `lock_not_available` |
+| An unavailable row on a snapshot | The coordinator lists up to 4,096 locked rows, and the trial is repeated | Listing only that row costs one round trip for each row ahead in the queue |
+| A row that has changed since the snapshot | A new snapshot, as for any lock | Skipping it, as first planned, hides an unlocked row from a transaction with an old snapshot |
+
+The first test of a function showed that `SELECT INTO` read a second row to avoid an exception, and so hid a job from the other workers. It now stops at the first row if the plan tries locks.
 
 ## Unique keys
 

@@ -72,6 +72,30 @@ def test_statements_conflict_as_in_postgresql(shared_cluster: Cluster, postgres:
         assert list_conflicts(holder, waiter) == expected_conflicts
 
 
+def list_available_rows(holder: Connection, worker: Connection) -> list[Any]:
+    holder.execute("CREATE TABLE queue (id int PRIMARY KEY); INSERT INTO queue VALUES (1), (2), (3)")
+    results: list[Any] = []
+    for held_clause, clause in itertools.product(LOCKING_CLAUSES, repeat=2):
+        query = f"SELECT id FROM queue ORDER BY -id LIMIT 2 {clause}"
+        with holder.transaction():
+            holder.execute(f"SELECT id FROM queue WHERE id = 2 {held_clause}", prepare=False)
+            results.append(is_blocked(worker, f"{query} NOWAIT"))
+            results.append(worker.execute(f"{query} SKIP LOCKED", prepare=False).fetchall())
+            with worker.transaction():
+                results.append(worker.execute(f"{query} SKIP LOCKED", prepare=False).fetchall())
+        # Other instances may still list the lock.
+        results.append(is_blocked(worker, "SELECT id FROM queue WHERE id = 2 FOR KEY SHARE NOWAIT"))
+    holder.execute("DROP TABLE queue")
+    return results
+
+
+def test_skip_locked_and_nowait_as_in_postgresql(shared_cluster: Cluster, postgres: PostgresServer) -> None:
+    with postgres.connect() as holder, postgres.connect() as worker:
+        expected_results = list_available_rows(holder, worker)
+    with shared_cluster.connect("a.2") as holder, shared_cluster.connect("a.3") as worker:
+        assert list_available_rows(holder, worker) == expected_results
+
+
 def test_locks_on_many_rows_block_writers_on_another_instance(shared_cluster: Cluster) -> None:
     with shared_cluster.connect("a.2") as holder, shared_cluster.connect("a.3") as waiter:
         holder.execute("CREATE TABLE locked_rows (id int PRIMARY KEY, value int)")

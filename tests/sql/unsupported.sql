@@ -1,5 +1,4 @@
 -- One statement per line, then the text that its 0A000 error must contain.
-SELECT a FROM sample FOR UPDATE SKIP LOCKED -- SKIP LOCKED
 SELECT a INTO sample2 FROM sample -- INTO
 SELECT a FROM sample WHERE a = ANY ('{{1}}') -- multidimensional
 SELECT a FROM sample WHERE b LIKE ANY ('{x}') -- ANY

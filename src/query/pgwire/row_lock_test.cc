@@ -569,10 +569,8 @@ TEST_F(RowLockTest, WriteSkewBetweenLockingQueriesFails) {
 }
 
 TEST_F(RowLockTest, UnsupportedLockingClausesAreRefused) {
-  for (const char* query :
-       {"SELECT id FROM accounts FOR UPDATE NOWAIT", "SELECT id FROM accounts FOR SHARE SKIP LOCKED",
-        "COPY (SELECT id FROM accounts FOR UPDATE) TO STDOUT",
-        "COPY (DELETE FROM accounts RETURNING id) TO STDOUT"}) {
+  for (const char* query : {"COPY (SELECT id FROM accounts FOR UPDATE) TO STDOUT",
+                            "COPY (DELETE FROM accounts RETURNING id) TO STDOUT"}) {
     EXPECT_EQ(connect_client().run_query(query), "E(0A000) Z(I)") << query;
   }
 }

@@ -21,6 +21,14 @@ struct LockRowsArguments {
   TreeId tree;
   uint64_t savepoint_number = 0;
   std::vector<Row> rows;
+  bool waits = true;  // False for the rows of SKIP LOCKED and NOWAIT.
+};
+
+struct LockRowsResult {
+  Bytes digest;  // From digest_rows.
+  // Not empty if the program does not wait, and one of its rows is unavailable. It has then locked nothing.
+  // The list has further rows, so that the next attempt avoids them too.
+  std::vector<UnavailableRow> unavailable_rows;
 };
 
 // Equal in two runs only if the table exists in both or neither, and the rows are equal. Throws like

@@ -116,7 +116,8 @@ bool take_statement(const DecodedProgram& program, ByteSpan& statements, Program
 }
 
 void append_statement_result(const StatementResult& result, Bytes& output) {
-  const bool is_long = !result.messages.empty() || result.row_count >= kLongResultMarker;
+  const bool is_long =
+      !result.messages.empty() || !result.lock_decisions.empty() || result.row_count >= kLongResultMarker;
   output.push_back(static_cast<char>(is_long ? kLongResultMarker : result.row_count));
   if (is_long) Encoder(output).write_value(result);
 }

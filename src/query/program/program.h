@@ -31,7 +31,7 @@ enum class ProgramKind : uint8_t {
   kCommit,         // If it completes, it releases the transaction's locks.
   kLookup,         // Reads one row by its key, and leaves large values to the session.
   kLockingRead,    // Locks rows, reports results from the current pages, and rolls back.
-  kLockRows,       // From LockRowsArguments to their digest_rows.
+  kLockRows,       // From LockRowsArguments to LockRowsResult.
   kRenewLocks,     // See RowLockTable::renew_locks.
   kReleaseLocks,   // Its argument is the `min_savepoint_number` of RowLockTable::release_locks.
   kListLockWaits,  // From nothing to RowLockTable::list_waits.
@@ -133,6 +133,7 @@ struct StatementOptions {
   uint64_t savepoint_number = 0;  // See Lock.
   ByteSpan sequence_values;  // The bytes of its SequenceValues, unless they are in its precomputed block.
   std::optional<sql::RoleId> assumed_role_id;  // From SET ROLE.
+  ByteSpan lock_decisions;                     // See sql::LockDecisions.
 
   friend bool operator==(const StatementOptions&, const StatementOptions&) = default;
 };
@@ -230,8 +231,9 @@ struct StatementStopped {
 };
 
 struct StatementResult {
-  uint64_t row_count = 0;  // At most the row limit.
-  ByteSpan messages;       // Notices, RowDescription and DataRows.
+  uint64_t row_count = 0;   // At most the row limit.
+  ByteSpan messages;        // Notices, RowDescription and DataRows.
+  ByteSpan lock_decisions;  // See sql::LockDecisions. Only if the session may run the statement again.
 };
 
 struct StatementFailure {

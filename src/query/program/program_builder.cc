@@ -14,6 +14,7 @@ constexpr size_t kCopyStepSize = 256 * kKibibyte;
 
 size_t estimate_size(const LoggedStatement& statement) {
   return kStatementOverhead + statement.statement->text.size() + 2 * statement.parameter_types.size() +
+         statement.lock_decisions.size() +
          (statement.plan ? statement.plan->columns.size() * kColumnOverhead : 0);
 }
 
@@ -39,7 +40,7 @@ ProgramStatement make_program_statement(const LoggedStatement& logged) {
                   logged.literal_time_zone ? ByteSpan(logged.literal_time_zone->name) : ByteSpan(),
                   logged.literal_time_zone ? logged.literal_time_zone->checksum : 0,
                   locks_rows ? logged.savepoint_number : 0, get_sequence_bytes(logged.sequence_values),
-                  logged.assumed_role_id}};
+                  logged.assumed_role_id, logged.lock_decisions}};
 }
 
 void ProgramBuilder::reserve_parameters(absl::FunctionRef<void()> yield) {
@@ -90,6 +91,11 @@ void ProgramBuilder::set_sequence_values(LoggedStatement& statement, const Seque
   statement_size_ += (values.size() - std::min(values.size(), statement.sequence_values.size())) *
                      sizeof(sql::SequenceRange);
   statement.sequence_values = values;
+}
+
+void ProgramBuilder::set_lock_decisions(LoggedStatement& statement, ByteSpan decisions) {
+  statement_size_ += decisions.size() - std::min(decisions.size(), statement.lock_decisions.size());
+  statement.lock_decisions = decisions;
 }
 
 void ProgramBuilder::assign_random_seed(LoggedStatement& statement) {

@@ -35,6 +35,7 @@ struct LoggedStatement {
   SequenceValues sequence_values;
   std::optional<sql::RoleId> assumed_role_id;
   sql::PlanPointer call_plan;  // Without `plan`, a recent one with has_call_arguments to precompute with.
+  Bytes lock_decisions;
 };
 
 // A loop over the statements of a transaction checks for an interrupt after this many.
@@ -91,6 +92,7 @@ class ProgramBuilder {
   void assign_random_seed(LoggedStatement& statement);
   void set_statement_inputs(LoggedStatement& statement, Bytes answers);
   void set_sequence_values(LoggedStatement& statement, const SequenceValues& values);
+  void set_lock_decisions(LoggedStatement& statement, ByteSpan decisions);
   // Adds the zone `name` to the StatementInputs of all verified statements. Returns false if it is unknown.
   [[nodiscard]] bool add_time_zone(std::string_view name);
   [[nodiscard]] LoggedStatement& get_statement(size_t index) { return statements_[index]; }

@@ -284,6 +284,7 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
   missing_time_zone_.reset();
   call_server_.start_run(program.header.call_request);
   reports_digests_ = program.header.lock_request.result_mode == ResultMode::kDigests;
+  reports_lock_decisions_ = reports_digests_ || program.header.lock_request.kind == ProgramKind::kLockingRead;
   std::span<const RowAddress> located_rows = options.located_rows;
   clear_buffer(results_, kMaxRetainedResultSize);
   clear_buffer(messages_, kMaxRetainedResultSize);
@@ -297,6 +298,7 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
   sql::ExecutionContext context{.transaction_time = header.transaction_time,
                                 .origin = header.origin,
                                 .branch = header.branch,
+                                .lock_decisions = &lock_decisions_,
                                 .placement_stamps = &registry_.placement_stamps};
   if (header.lock_request.kind == ProgramKind::kLockingRead) context.temporary_values = &temporary_values_;
   std::vector<sql::DeferredCheck> deferred_checks;
@@ -456,6 +458,7 @@ ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const s
   ResultCollector collector(statement, plan, context.time_zone, max_message_size, messages_,
                             temporary_values_, options_);
   context.session = &collector;
+  lock_decisions_.start_run(options.lock_decisions);
   RecordedSequences sequences(options.sequence_values);
   context.sequences = &sequences;
   if (options.sequence_values.empty()) context.sequences = &call_server_;
@@ -500,7 +503,11 @@ ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const s
   // A result without rows can still have a RowDescription or notices.
   if (max_message_size && messages_.size() > *max_message_size) return ProgramStatus::kOutputTooLarge;
   if (reports_digests_) messages_ = collector.finish_digest(row_count);
-  append_statement_result({row_count, messages_}, results_);
+  if (reports_lock_decisions_) {
+    append_statement_result({row_count, messages_, lock_decisions_.encode_decisions()}, results_);
+  } else {
+    append_statement_result({row_count, messages_}, results_);
+  }
   return ProgramStatus::kCompleted;
 }
 

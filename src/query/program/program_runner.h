@@ -3,6 +3,7 @@
 #include "query/program/recording_page_access.h"
 #include "query/program/statement_registry.h"
 #include "query/program/writer_calls.h"
+#include "query/sql/executor/lock_decisions.h"
 #include "query/tree/leaf_request.h"
 
 namespace redoguard {
@@ -71,10 +72,12 @@ class ProgramRunner {
                          const LeafHint& leaf_hint, const RunContext& run, sql::ExecutionContext& context);
 
   StatementRegistry& registry_;
-  RunOptions options_;  // These two are of the current run.
+  RunOptions options_;  // These three are of the current run.
   bool reports_digests_ = false;
+  bool reports_lock_decisions_ = false;
   sql::Executor executor_;
   CallServer call_server_{registry_.placement_stamps};
+  sql::LockDecisions lock_decisions_;
   sql::RandomSource random_;
   sql::NamedTimeZone time_zone_;  // The last one that was available.
   std::optional<std::string> missing_time_zone_;

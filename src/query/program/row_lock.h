@@ -46,6 +46,12 @@ struct Lock {
   uint64_t savepoint_number = 0;  // Of the innermost savepoint when it was taken, or 0.
 };
 
+// A row that another transaction has locked, or gets next.
+struct UnavailableRow {
+  LockKey key = 0;
+  sql::LockStrength strength{};
+};
+
 // The bounds of the savepoint numbers of some locks.
 struct SavepointRange {
   [[nodiscard]] static SavepointRange from_locks(std::span<const Lock> locks) {

@@ -25,6 +25,15 @@ void RowLockRecorder::record_row_lock(const sql::Table& table, ByteSpan key, sql
   add_row_lock(table, get_row_key(table.tree.stamp, key), strength);
 }
 
+bool RowLockRecorder::try_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) {
+  has_tried_locks_ = true;
+  const Lock lock{get_row_key(table.tree.stamp, key), LockKind::kRow, strength};
+  if (lock_table_.find_unavailable_row(request_.owner_id, lock)) return false;
+  if (tried_locks_.size() < RowLockTable::kMaxRowLockCount) tried_locks_.push_back(lock);
+  add_row_lock(table, lock.key, strength);
+  return true;
+}
+
 void RowLockRecorder::record_unique_key(const sql::Table& table, const TreeId& tree, ByteSpan key,
                                         sql::UniqueKeyAccess access) {
   add_row_lock(table, get_unique_lock_key(tree.stamp, key), sql::get_lock_strength(access));
@@ -56,6 +65,17 @@ bool RowLockRecorder::has_conflict() const {
   const RowLockTable::Request request = make_table_request(request_);
   return std::ranges::any_of(locks_,
                              [&](const Lock& lock) { return lock_table_.has_conflict(request, lock); });
+}
+
+bool RowLockRecorder::has_lost_tried_lock() const {
+  return std::ranges::any_of(tried_locks_, [this](const Lock& lock) {
+    return lock_table_.find_unavailable_row(request_.owner_id, lock).has_value();
+  });
+}
+
+void RowLockRecorder::remove_reservations() {
+  const auto is_reservation = [](const Lock& lock) { return lock.kind == LockKind::kReservation; };
+  locks_.erase(std::remove_if(locks_.begin(), locks_.end(), is_reservation), locks_.end());
 }
 
 }  // namespace redoguard

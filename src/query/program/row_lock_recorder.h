@@ -19,12 +19,19 @@ class RowLockRecorder final : public sql::RowLockObserver {
   // `plan` must outlive the statement.
   void start_statement(const sql::Plan& plan, uint64_t savepoint_number);
   void record_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override;
+  // A row that another instance has announced counts as available, so that the program goes to the
+  // coordinator, which knows the strength of the lock and whether it still exists.
+  bool try_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override;
   void record_unique_key(const sql::Table& table, const TreeId& tree, ByteSpan key,
                          sql::UniqueKeyAccess access) override;
   void add_lock(const Lock& lock) { locks_.push_back(lock); }
   [[nodiscard]] std::span<const Lock> get_locks() const { return locks_; }
   // For a commit, whether another transaction holds a lock that it needs.
   [[nodiscard]] bool has_conflict() const;
+  [[nodiscard]] bool has_tried_locks() const { return has_tried_locks_; }
+  // Whether another transaction has taken a row from try_row_lock during a sliced run.
+  [[nodiscard]] bool has_lost_tried_lock() const;
+  void remove_reservations();
   // Adds a table lock for the rows that get_locks omits, so that a waiting commit is not starved.
   void add_escalated_locks() {
     locks_.insert(locks_.end(), escalated_locks_.begin(), escalated_locks_.end());
@@ -37,6 +44,8 @@ class RowLockRecorder final : public sql::RowLockObserver {
   const LockRequest& request_;
   absl::InlinedVector<Lock, 8> locks_;  // After RowLockTable::kMaxRowLockCount, only rows with a conflict.
   std::vector<Lock> escalated_locks_;
+  bool has_tried_locks_ = false;
+  std::vector<Lock> tried_locks_;  // The available ones, up to RowLockTable::kMaxRowLockCount.
   // Of the current statement.
   const sql::Plan* plan_ = nullptr;
   uint64_t savepoint_number_ = 0;

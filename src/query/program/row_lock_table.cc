@@ -34,12 +34,13 @@ bool RowLockTable::acquire_locks(const Request& request, std::span<const Lock> l
   static_cast<Request&>(owner) = request;
   owner.queue_time =
       request.is_commit ? WallTime{} : request.priority - (owner.claims.empty() ? 0s : kHolderPriorityBoost);
-  const bool is_available =
-      std::ranges::none_of(locks, [&](const Lock& lock) { return is_blocked(owner, lock); });
+  const auto blocked_lock =
+      std::ranges::find_if(locks, [&](const Lock& lock) { return is_blocked(owner, lock); });
+  const bool is_available = blocked_lock == locks.end();
   if (is_available) {
     claim_locks(owner, locks);
   } else {
-    owner.requested_locks.assign(locks.begin(), locks.end());
+    owner.requested_locks.assign(locks.begin(), request.has_tried_locks ? blocked_lock + 1 : locks.end());
     // A wait for a reservation starts no idle timer.
     std::ranges::stable_partition(owner.requested_locks, std::not_fn(is_reservation));
     set_deadline(owner, kRequestTimer, now_ + kRequestTimeout);
@@ -145,6 +146,28 @@ bool RowLockTable::has_conflict(const Request& request, const Lock& lock) const 
   return std::ranges::any_of(get_competing_holders(lock), [&](const Holder& holder) {
     return holder.is_claimed && holder.conflicts_with(request, lock);
   });
+}
+
+std::optional<UnavailableRow> RowLockTable::find_unavailable_row(uint64_t owner_id, const Lock& lock) const {
+  std::optional<UnavailableRow> row;
+  for (const Holder& holder : get_holders(lock.key)) {
+    if (holder.kind != LockKind::kRow) continue;
+    if (holder.owner_id == owner_id && holder.is_claimed && holder.strength >= lock.strength)
+      return std::nullopt;
+    if (holder.conflicts_with({owner_id}, lock) && (!row || row->strength < holder.strength))
+      row = {lock.key, holder.strength};
+  }
+  return row;
+}
+
+std::vector<UnavailableRow> RowLockTable::list_unavailable_rows(uint64_t owner_id) const {
+  std::vector<UnavailableRow> rows;
+  size_t key_count = 0;
+  for (const auto& [key, entry] : entries_) {
+    if (++key_count > kMaxListedKeyCount) break;
+    if (const std::optional<UnavailableRow> row = find_unavailable_row(owner_id, {key})) rows.push_back(*row);
+  }
+  return rows;
 }
 
 size_t RowLockTable::get_lock_count(uint64_t owner_id) const {

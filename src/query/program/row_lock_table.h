@@ -41,6 +41,8 @@ class RowLockTable {
     Duration idle_timeout{};          // How long it may block another owner without a renewal.
     bool is_commit = false;           // A commit precedes all reads, because it releases its locks at once.
     bool ignores_reservations = false;
+    // Its locks depend on which rows are available, so it waits only for the first one that is not.
+    bool has_tried_locks = false;
   };
 
   struct Wait {
@@ -77,6 +79,11 @@ class RowLockTable {
   [[nodiscard]] bool may_have_reservations() const { return reservation_count_ > 0 || !remote_keys_.empty(); }
   // Whether a claim of another owner conflicts with `lock`.
   [[nodiscard]] bool has_conflict(const Request& request, const Lock& lock) const;
+  // For SKIP LOCKED and NOWAIT: the strongest claim or grant of another owner that keeps this one from
+  // `lock`. A reservation does not count.
+  [[nodiscard]] std::optional<UnavailableRow> find_unavailable_row(uint64_t owner_id, const Lock& lock) const;
+  // Those for the strongest lock on each row, among the first kMaxListedKeyCount keys.
+  [[nodiscard]] std::vector<UnavailableRow> list_unavailable_rows(uint64_t owner_id) const;
   // The number of the owner's claims other than reservations.
   [[nodiscard]] size_t get_lock_count(uint64_t owner_id) const;
   // Whether the owner has claimed `lock` or a stronger one.

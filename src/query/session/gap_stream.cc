@@ -14,6 +14,7 @@ GapStream::GapStream(std::span<const ResponseSlot> gaps, Decoder& digests, Progr
     LoggedStatement& logged = program.get_statement(gap.statement_index);
     logged.action = StatementAction::kVerify;
     logged.digest = result.messages;
+    program.set_lock_decisions(logged, result.lock_decisions);
     gap_order_.push_back(row_counts_.size());
     row_counts_.push_back(result.row_count);
   }

@@ -200,15 +200,17 @@ CommitResult ProgramSubmitter::submit_lock_request(const LockRequest& request, c
       [](const CommitResult& /*result*/) { return false; });
 }
 
-std::optional<Bytes> ProgramSubmitter::lock_rows(const LockRowsArguments& arguments,
-                                                 WallTime transaction_time) {
+std::optional<LockRowsResult> ProgramSubmitter::lock_rows(const LockRowsArguments& arguments,
+                                                          WallTime transaction_time) {
   lock_owner_.start_renewals();
   const CommitResult result = submit_lock_request(
       lock_owner_.make_request(ProgramKind::kLockRows, transaction_time), encode_value(arguments));
   context_.check_access();
   if (!check_lock_result(result)) return std::nullopt;
-  lock_owner_.record_locks({arguments.savepoint_number, arguments.savepoint_number});
-  return decode_service_output<Bytes>(result.output);
+  auto rows = decode_service_output<LockRowsResult>(result.output);
+  if (rows.unavailable_rows.empty())
+    lock_owner_.record_locks({arguments.savepoint_number, arguments.savepoint_number});
+  return rows;
 }
 
 bool ProgramSubmitter::wait_for_rows(const LockRowsArguments& arguments, WallTime transaction_time) {

@@ -33,9 +33,9 @@ class ProgramSubmitter {
                                             const std::function<TimePoint()>& on_wait = {});
   // Returns true if it has reserved leaves. Throws like submit_locking_read.
   bool reserve_leaves(WallTime transaction_time);
-  // Returns their digest_rows on the current pages, or nullopt if the transaction has lost its locks. Throws
-  // sql::SqlError.
-  [[nodiscard]] std::optional<Bytes> lock_rows(const LockRowsArguments& arguments, WallTime transaction_time);
+  // Returns nullopt if the transaction has lost its locks. Throws sql::SqlError.
+  [[nodiscard]] std::optional<LockRowsResult> lock_rows(const LockRowsArguments& arguments,
+                                                        WallTime transaction_time);
   // Returns false at once if no other transaction has these locks, or if that is unknown. Otherwise it waits
   // for them and returns true. Throws sql::SqlError.
   [[nodiscard]] bool wait_for_rows(const LockRowsArguments& arguments, WallTime transaction_time);

@@ -47,6 +47,7 @@ void fill_gaps(std::span<const ResponseSlot> gaps, Decoder& results, bool is_loc
       digest.add_row(result.messages);
       logged.action = StatementAction::kVerify;
       logged.digest = digest.compute_digest(result.row_count);
+      program.set_lock_decisions(logged, result.lock_decisions);
     }
     const bool is_copy_to = logged.statement->kind == sql::StatementKind::kCopyTo;
     if (is_copy_to) append_copy_out_start(*logged.plan, output);
@@ -79,6 +80,7 @@ std::vector<ResponseSlot> reopen_gaps(std::span<const ReplaceableResult> results
       logged.row_limit += result.gap.row_limit;
     }
     logged.digest.clear();
+    logged.lock_decisions.clear();
   }
   output.append(responses, copied_size);
   return gaps;

@@ -29,6 +29,9 @@ class DuplicateKeyFinder final : public sql::RowLockObserver {
  public:
   void record_row_lock(const sql::Table& /*table*/, ByteSpan /*key*/,
                        sql::LockStrength /*strength*/) override {}
+  bool try_row_lock(const sql::Table& /*table*/, ByteSpan /*key*/, sql::LockStrength /*strength*/) override {
+    return true;
+  }
   void record_unique_key(const sql::Table& table, const TreeId& tree, ByteSpan key,
                          sql::UniqueKeyAccess access) override {
     if (access != sql::UniqueKeyAccess::kDuplicate) return;
@@ -68,7 +71,7 @@ SnapshotExecution::~SnapshotExecution() {
   if (idle_executors.size() < kMaxIdleExecutorCount) idle_executors.push_back(std::move(executor_));
 }
 
-void SnapshotExecution::report_row_locks(sql::RowLockObserver& observer) {
+Bytes SnapshotExecution::report_row_locks(sql::RowLockObserver& observer) {
   transaction_.snapshot.pin_snapshot();
   const RunContext& run = transaction_.snapshot.get_run();
   SavepointPages overlay(run);
@@ -84,6 +87,7 @@ void SnapshotExecution::report_row_locks(sql::RowLockObserver& observer) {
   trial_pages_ = nullptr;
   context_.sequences.return_values(sequence_position);
   if (error && !is_data_dependent(*error)) throw std::move(*error);
+  return lock_decisions_.encode_decisions();
 }
 
 void SnapshotExecution::start_without_fetch() {
@@ -196,6 +200,7 @@ uint64_t SnapshotExecution::execute_write() {
 }
 
 sql::ExecutionContext SnapshotExecution::make_execution_context() {
+  lock_decisions_.start_run(request_.lock_decisions);
   return {.transaction_time = transaction_.state.start_time,
           .time_zone = time_zone_,
           .origin = context_.environment.settings.origin,
@@ -205,6 +210,7 @@ sql::ExecutionContext SnapshotExecution::make_execution_context() {
           .random = plan_.random_call_count > 0 ? &random_ : nullptr,
           .copied_row_count = result_row_count_,
           .literal_time_zone = request_.find_literal_time_zone(),
+          .lock_decisions = &lock_decisions_,
           .sequences = &sequences_,
           .role_id = transaction_.program.get_role_id(request_)};
 }

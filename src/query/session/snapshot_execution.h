@@ -3,6 +3,7 @@
 #include "common/fiber/generator.h"
 #include "query/program/result_digest.h"
 #include "query/session/transaction.h"
+#include "query/sql/executor/lock_decisions.h"
 
 namespace redoguard {
 
@@ -22,8 +23,8 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions, sql::Sequen
   ~SnapshotExecution() override;
 
   // Runs the statement without any effect or output, for the rows that it locks up to its end or its first
-  // data-dependent error. No other method may be called afterwards.
-  void report_row_locks(sql::RowLockObserver& observer);
+  // data-dependent error. No other method may be called afterwards. Returns its sql::LockDecisions.
+  [[nodiscard]] Bytes report_row_locks(sql::RowLockObserver& observer);
   // Fixes the result of a SELECT, so that fetch_rows does not see the later writes of the transaction.
   void start_without_fetch();
   // Appends up to `row_limit` rows (0 is all). Returns true after CommandComplete, false after
@@ -96,6 +97,7 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions, sql::Sequen
   size_t result_offset_ = 0;
   uint64_t result_flush_count_ = 0;
   ResultDigest digest_;
+  sql::LockDecisions lock_decisions_;
   sql::RandomSource random_;
   StatementSequences sequences_{request_.sequence_values, this};
   std::optional<StatementInputs> answers_;

@@ -1,5 +1,7 @@
 #include "query/session/snapshot_row_locks.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "query/session/snapshot_execution.h"
 #include "query/sql/catalog/catalog.h"
 #include "query/tree/tree_cursor.h"
@@ -10,44 +12,72 @@ namespace {
 // The writer runs a program of this size without slices.
 constexpr size_t kMaxBatchRowCount = 512;
 
-// The encoded LockRowsArguments::Row of one statement, by table.
+// The strongest lock of other transactions on the rows that are known to have one.
+using UnavailableRowMap = absl::flat_hash_map<LockKey, sql::LockStrength>;
+
+// The encoded LockRowsArguments::Row of one statement.
 class RowList final : public sql::RowLockObserver {
  public:
-  explicit RowList(SessionMemory& memory) : memory_(memory) {}
+  // The order in which rows are locked. The last ones may be needed only because of an unavailable row, so
+  // the statement must not wait for them earlier.
+  enum class Phase : uint8_t { kBeforeTriedRows, kTriedRows, kAfterTriedRows };
+
+  struct Group {
+    sql::Table table;  // Only its name and tree, since the plan of a routine may not outlive the run.
+    Phase phase{};
+    Bytes encoded_rows;
+  };
+
+  RowList(SessionMemory& memory, const UnavailableRowMap& unavailable_rows)
+      : memory_(memory), unavailable_rows_(unavailable_rows) {}
 
   void record_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override {
-    add_row(table, {key, strength});
+    add_row(table, phase_, {key, strength});
+  }
+  bool try_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override {
+    const auto held = unavailable_rows_.find(get_row_key(table.tree.stamp, key));
+    if (held != unavailable_rows_.end() && sql::are_conflicting(held->second, strength)) return false;
+    add_row(table, Phase::kTriedRows, {key, strength});
+    phase_ = Phase::kAfterTriedRows;
+    return true;
   }
   void record_unique_key(const sql::Table& table, const TreeId& tree, ByteSpan key,
                          sql::UniqueKeyAccess access) override {
-    add_row(table, {key, sql::get_lock_strength(access), tree.stamp});
+    add_row(table, phase_, {key, sql::get_lock_strength(access), tree.stamp});
   }
-
-  // A table has only its name and tree, since the plan of a routine may not outlive the run.
-  std::vector<std::pair<sql::Table, Bytes>> tables;
-
- private:
-  void add_row(const sql::Table& table, const LockRowsArguments::Row& row) {
-    auto rows = std::ranges::find_if(
-        tables, [&table](const auto& listed) { return listed.first.tree == table.tree; });
-    if (rows == tables.end())
-      rows = tables.emplace(rows, sql::Table{.name = table.name, .tree = table.tree}, Bytes());
-    Encoder(rows->second).write_value(row);
+  void add_row(Group& group, const LockRowsArguments::Row& row) {
+    Encoder(group.encoded_rows).write_value(row);
     size_t size = 0;
-    for (const auto& [listed_table, encoded_rows] : tables) size += encoded_rows.capacity();
+    for (const Group& listed : groups) size += listed.encoded_rows.capacity();
     memory_.set_size(size);
   }
 
+  std::vector<Group> groups;  // Ordered by phase.
+
+ private:
+  void add_row(const sql::Table& table, Phase phase, const LockRowsArguments::Row& row) {
+    auto group = std::ranges::find_if(groups, [&](const Group& listed) {
+      return listed.table.tree == table.tree && listed.phase == phase;
+    });
+    if (group == groups.end()) {
+      group = groups.insert(std::ranges::upper_bound(groups, phase, {}, &Group::phase),
+                            {{.name = table.name, .tree = table.tree}, phase});
+    }
+    add_row(*group, row);
+  }
+
   SessionMemory::Reservation memory_;
+  const UnavailableRowMap& unavailable_rows_;
+  Phase phase_ = Phase::kBeforeTriedRows;
 };
 
-// The table in which other transactions see `rows`; nullopt if this transaction has created those rows. If it
-// has rewritten the table, their previous keys are unknown, so `rows` becomes all rows of the committed
+// The table in which other transactions see `group`; nullopt if this transaction has created those rows. If
+// it has rewritten the table, their previous keys are unknown, so `group` becomes all rows of the committed
 // table.
 std::optional<sql::TableRecord> find_committed_table(const Transaction& transaction,
-                                                     const sql::Table& locked_table,
                                                      const RunContext& unchanged_run, RowList& rows,
-                                                     Bytes& encoded_rows) {
+                                                     RowList::Group& group) {
+  const sql::Table& locked_table = group.table;
   TreeStore store(unchanged_run);
   std::optional<sql::TableRecord> table = sql::find_table_record(store, locked_table.name);
   if (table && table->tree == locked_table.tree) return table;
@@ -61,35 +91,56 @@ std::optional<sql::TableRecord> find_committed_table(const Transaction& transact
       table = std::move(renamed);
   });
   if (!table || table->tree == locked_table.tree) return table;
-  encoded_rows.clear();
+  group.encoded_rows.clear();
+  group.phase = RowList::Phase::kAfterTriedRows;
   for (TreeCursor cursor(store, table->tree, {}); cursor.advance_row();)
-    rows.record_row_lock(locked_table, cursor.get_key(), sql::LockStrength::kUpdate);
+    rows.add_row(group, {cursor.get_key(), sql::LockStrength::kUpdate});
   return table;
+}
+
+// Returns nullopt, and adds to `unavailable_rows`, if a row that must not be waited for is unavailable.
+std::optional<SnapshotLockOutcome> lock_listed_rows(Transaction& transaction, ProgramSubmitter& submitter,
+                                                    uint64_t savepoint_number, RowList& rows,
+                                                    UnavailableRowMap& unavailable_rows) {
+  if (rows.groups.empty()) return SnapshotLockOutcome::kLocked;
+  const std::unique_ptr<SnapshotPageAccess> pages = transaction.snapshot.make_unchanged_pages();
+  SnapshotLockOutcome outcome = SnapshotLockOutcome::kLocked;
+  for (RowList::Group& group : rows.groups) {
+    const std::optional<sql::TableRecord> table =
+        find_committed_table(transaction, pages->get_context(), rows, group);
+    for (Decoder decoder(group.encoded_rows); table && decoder.get_remaining_size() > 0;) {
+      LockRowsArguments batch{table->definition.name, table->tree, savepoint_number};
+      batch.waits = group.phase != RowList::Phase::kTriedRows;
+      while (decoder.get_remaining_size() > 0 && batch.rows.size() < kMaxBatchRowCount)
+        decoder.read_value(batch.rows.emplace_back());
+      const std::optional<LockRowsResult> result = submitter.lock_rows(batch, transaction.state.start_time);
+      if (!result) return SnapshotLockOutcome::kLockLost;
+      for (const auto& [key, strength] : result->unavailable_rows)
+        unavailable_rows[key] = std::max(unavailable_rows[key], strength);
+      if (!result->unavailable_rows.empty()) return std::nullopt;
+      if (result->digest != digest_rows(batch, pages->get_context()))
+        outcome = SnapshotLockOutcome::kOutdated;
+    }
+    // On a newer snapshot the statement may choose other rows, and then need none of the remaining locks.
+    if (outcome == SnapshotLockOutcome::kOutdated && group.phase == RowList::Phase::kTriedRows) break;
+  }
+  return outcome;
 }
 
 }  // namespace
 
 SnapshotLockOutcome lock_snapshot_rows(SessionContext& context, Transaction& transaction,
-                                       ProgramSubmitter& submitter, const LoggedStatement& statement) {
-  RowList rows(context.memory);
-  SnapshotExecution(context, transaction, statement).report_row_locks(rows);
-  if (rows.tables.empty()) return SnapshotLockOutcome::kLocked;
-  const std::unique_ptr<SnapshotPageAccess> pages = transaction.snapshot.make_unchanged_pages();
-  SnapshotLockOutcome outcome = SnapshotLockOutcome::kLocked;
-  for (auto& [locked_table, encoded_rows] : rows.tables) {
-    const std::optional<sql::TableRecord> table =
-        find_committed_table(transaction, locked_table, pages->get_context(), rows, encoded_rows);
-    for (Decoder decoder(encoded_rows); table && decoder.get_remaining_size() > 0;) {
-      LockRowsArguments batch{table->definition.name, table->tree, statement.savepoint_number};
-      while (decoder.get_remaining_size() > 0 && batch.rows.size() < kMaxBatchRowCount)
-        decoder.read_value(batch.rows.emplace_back());
-      const std::optional<Bytes> current_digest = submitter.lock_rows(batch, transaction.state.start_time);
-      if (!current_digest) return SnapshotLockOutcome::kLockLost;
-      if (*current_digest != digest_rows(batch, pages->get_context()))
-        outcome = SnapshotLockOutcome::kOutdated;
+                                       ProgramSubmitter& submitter, LoggedStatement& statement) {
+  statement.lock_decisions.clear();
+  for (UnavailableRowMap unavailable_rows;;) {
+    RowList rows(context.memory, unavailable_rows);
+    Bytes decisions = SnapshotExecution(context, transaction, statement).report_row_locks(rows);
+    if (const auto outcome =
+            lock_listed_rows(transaction, submitter, statement.savepoint_number, rows, unavailable_rows)) {
+      statement.lock_decisions = std::move(decisions);
+      return *outcome;
     }
   }
-  return outcome;
 }
 
 }  // namespace redoguard

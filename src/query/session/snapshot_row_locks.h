@@ -11,10 +11,9 @@ enum class SnapshotLockOutcome : uint8_t {
   kLockLost,
 };
 
-// Locks the rows that `statement` would lock if it ran on the transaction's snapshot now. May wait, and
-// throws sql::SqlError.
+// Locks the rows that `statement` would lock if it ran on the transaction's snapshot now, and sets its
+// `lock_decisions`. May wait, and throws sql::SqlError.
 [[nodiscard]] SnapshotLockOutcome lock_snapshot_rows(SessionContext& context, Transaction& transaction,
-                                                     ProgramSubmitter& submitter,
-                                                     const LoggedStatement& statement);
+                                                     ProgramSubmitter& submitter, LoggedStatement& statement);
 
 }  // namespace redoguard

@@ -306,11 +306,13 @@ Expression QueryBinder::bind_row_count(const Node* node, std::string_view clause
 }
 
 void QueryBinder::bind_locking_clause(const PgQuery__LockingClause& node) {
-  require_only_fields(node.base, {"strength", "locked_rels"});
+  require_only_fields(node.base, {"strength", "locked_rels", "wait_policy"});
   Query& query = scope_->query_;
   check_lockable(query);
   const auto strength =
       static_cast<LockStrength>(node.strength - PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORKEYSHARE);
+  const auto wait_policy =
+      static_cast<LockWaitPolicy>(node.wait_policy - PG_QUERY__LOCK_WAIT_POLICY__LockWaitBlock);
   std::set<std::string_view> names;
   for (const Node* relation : NodeList(node.locked_rels, node.n_locked_rels)) {
     if (*relation->range_var->schemaname != '\0')
@@ -324,7 +326,7 @@ void QueryBinder::bind_locking_clause(const PgQuery__LockingClause& node) {
       return;
     }
     if (is_nullable) throw_unsupported("FOR UPDATE of the nullable side of an outer join");
-    lock_source(source, strength, query);
+    lock_source(source, strength, wait_policy, query);
   });
   if (!names.empty()) {
     throw_error(sqlstate::kUndefinedTable, "relation \"{}\" in FOR UPDATE clause not found in FROM clause",
@@ -332,16 +334,22 @@ void QueryBinder::bind_locking_clause(const PgQuery__LockingClause& node) {
   }
 }
 
-void QueryBinder::lock_source(Source& source, LockStrength strength, Query& query) {
+void QueryBinder::lock_source(Source& source, LockStrength strength, LockWaitPolicy wait_policy,
+                              Query& query) {
   if (source.row_key_register) {
-    query.locks.push_back({source.table, *source.row_key_register, strength});
+    auto lock = std::ranges::find(query.locks, *source.row_key_register, &RowLock::row_key_register);
+    if (lock == query.locks.end())
+      lock = query.locks.insert(lock, {source.table, *source.row_key_register, strength, wait_policy});
+    lock->strength = std::max(lock->strength, strength);
+    lock->wait_policy = std::max(lock->wait_policy, wait_policy);
     access.add_table_use(*source.table, privilege::kUpdate, ColumnScope::kAnyColumn);
   }
   if (source.queries.size() > 1) throw_unsupported("FOR UPDATE with UNION, INTERSECT or EXCEPT");
   for (Query& inner : source.queries) {
     check_lockable(inner);
-    visit_leaf_sources(inner.sources, false,
-                       [&](Source& leaf, bool /*is_nullable*/) { lock_source(leaf, strength, inner); });
+    visit_leaf_sources(inner.sources, false, [&](Source& leaf, bool /*is_nullable*/) {
+      lock_source(leaf, strength, wait_policy, inner);
+    });
   }
 }
 

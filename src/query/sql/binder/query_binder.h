@@ -152,7 +152,7 @@ class QueryBinder final : public CatalogBinder {
   void bind_distinct_clause(NodeList items);
   Expression bind_row_count(const Node* node, std::string_view clause);
   void bind_locking_clause(const PgQuery__LockingClause& node);
-  void lock_source(Source& source, LockStrength strength, Query& query);
+  void lock_source(Source& source, LockStrength strength, LockWaitPolicy wait_policy, Query& query);
 
   // In query_binder_grouping.cc.
   using GroupingSets = std::vector<std::set<size_t>>;

@@ -162,6 +162,7 @@ struct RowLock {
   const Table* table = nullptr;
   size_t row_key_register = 0;
   LockStrength strength = LockStrength::kUpdate;
+  LockWaitPolicy wait_policy = LockWaitPolicy::kWait;
 };
 
 // The clauses are in the order of evaluation.

@@ -2,6 +2,7 @@
 
 #include "query/sql/executor/operators.h"
 
+#include "query/sql/executor/lock_decisions.h"
 #include "query/sql/executor/partition_scan.h"
 #include "query/sql/executor/row_sorter.h"
 
@@ -90,18 +91,45 @@ bool produce_rows(const OperatorRun& run, const SortNode& sort) {
   return true;
 }
 
+// Returns false if SKIP LOCKED skips the current row.
+bool lock_current_row(const Execution& execution, const RowLock& lock) {
+  const Value key = execution.buffers.row[lock.row_key_register];
+  if (key.is_null()) return true;
+  const StoredRowKey row = lock.table->partition_key ? split_partition_row_key(execution, key.get_bytes())
+                                                     : StoredRowKey{*lock.table, 0, key.get_bytes()};
+  const ExecutionContext& context = execution.context;
+  if (lock.wait_policy == LockWaitPolicy::kWait || context.lock_decisions == nullptr) {
+    execution.record_row_lock(row.table, row.key, lock.strength);
+    return true;
+  }
+  if (context.lock_decisions->try_lock_row(context.lock_observer, row.table, row.key, lock.strength,
+                                           lock.wait_policy))
+    return true;
+  if (lock.wait_policy == LockWaitPolicy::kSkipLocked) return false;
+  throw_error(sqlstate::kLockNotAvailable, R"(could not obtain lock on row in relation "{}")",
+              row.table.get_local_name());
+}
+
 bool produce_rows(const OperatorRun& run, const LockNode& locking) {
-  return run.run_input(0, [&] {
-    for (const RowLock& lock : locking.locks) {
-      const Value key = run.execution.buffers.row[lock.row_key_register];
-      if (key.is_null()) continue;
-      const StoredRowKey row = lock.table->partition_key
-                                   ? split_partition_row_key(run.execution, key.get_bytes())
-                                   : StoredRowKey{*lock.table, 0, key.get_bytes()};
-      run.execution.record_row_lock(row.table, row.key, lock.strength);
-    }
-    return run.consume_row();
+  // A repetition of SKIP LOCKED stops at its last row, so its cost does not grow with the rows added since.
+  size_t remaining_count = SIZE_MAX;
+  for (const RowLock& lock : locking.locks) {
+    LockDecisions* decisions = run.execution.context.lock_decisions;
+    if (lock.wait_policy == LockWaitPolicy::kWait || decisions == nullptr) continue;
+    const size_t max_row_count = decisions->start_clause();
+    if (lock.wait_policy == LockWaitPolicy::kSkipLocked && locking.has_distinct_rows)
+      remaining_count = max_row_count;
+  }
+  if (remaining_count == 0) return true;
+  bool needs_more_rows = true;
+  run.run_input(0, [&] {
+    if (!std::ranges::all_of(locking.locks,
+                             [&](const RowLock& lock) { return lock_current_row(run.execution, lock); }))
+      return true;
+    needs_more_rows = run.consume_row();
+    return needs_more_rows && --remaining_count > 0;
   });
+  return needs_more_rows;
 }
 
 bool produce_rows(const OperatorRun& run, const LimitNode& limit) {

@@ -17,6 +17,7 @@
 
 namespace redoguard::sql {
 
+class LockDecisions;
 class PlacementStamps;
 
 // One row of the view redoguard_replication. An unknown figure is nullopt.
@@ -110,6 +111,7 @@ struct ExecutionContext {
   // For the literals of a statement that was prepared in another zone than `time_zone`.
   std::optional<TimeZone> literal_time_zone;
   RowLockObserver* lock_observer = nullptr;
+  LockDecisions* lock_decisions = nullptr;  // Required for SKIP LOCKED and NOWAIT to see locks.
   SequenceSource* sequences = nullptr;
   std::vector<SequenceAssignment>* sequence_assignments = nullptr;  // Set for a plan with assigns_sequences.
   std::vector<DeferredCheck>* deferred_checks = nullptr;  // Only the execution that commits needs them.

@@ -14,6 +14,9 @@ enum class LockStrength : uint8_t { kKeyShare, kShare, kNoKeyUpdate, kUpdate };
   return static_cast<int>(left) + static_cast<int>(right) >= static_cast<int>(LockStrength::kUpdate);
 }
 
+// Of several clauses for one table, the highest applies.
+enum class LockWaitPolicy : uint8_t { kWait, kSkipLocked, kNoWait };
+
 enum class UniqueKeyAccess : uint8_t { kInsert, kErase, kDuplicate };
 
 // Only a change of a unique key makes another transaction wait.
@@ -28,6 +31,8 @@ class RowLockObserver {
   // For the rows that PostgreSQL would lock: those that the statement has written, and those that a locking
   // clause returns or skips by OFFSET.
   virtual void record_row_lock(const Table& table, ByteSpan key, LockStrength strength) = 0;
+  // Like record_row_lock, but returns false instead if the statement would have to wait for that lock.
+  [[nodiscard]] virtual bool try_row_lock(const Table& table, ByteSpan key, LockStrength strength) = 0;
   // `tree` is that of a unique index or of the table. A new primary key has only its row lock.
   virtual void record_unique_key(const Table& table, const TreeId& tree, ByteSpan key,
                                  UniqueKeyAccess access) = 0;

@@ -52,7 +52,6 @@ std::string describe_identifier(std::string_view identifier) {
       {"a_indirection", "a subscript or field selection"},
       {"row_expr", "a row constructor"},
       {"multi_assign_ref", "assignment to a column list"},
-      {"wait_policy", "NOWAIT or SKIP LOCKED"},
       {"inh_relations", "INHERITS"},
       {"partspec", "PARTITION BY"},
       {"coll_clause", "COLLATE"},

@@ -125,6 +125,7 @@ struct DistinctNode {
 
 struct LockNode {
   std::vector<RowLock> locks;
+  bool has_distinct_rows = false;  // Each input row is another row of one table.
 };
 
 struct LimitNode {

@@ -22,14 +22,21 @@ class ClausePlanner {
   PlanNode plan_clauses(RegisterSet required) {
     prepare_clauses(required);
     RegisterSet lock_registers;
-    for (const RowLock& lock : query_.locks) lock_registers.insert(lock.row_key_register);
+    for (const RowLock& lock : query_.locks) {
+      lock_registers.insert(lock.row_key_register);
+      planner_.body.tries_locks |= lock.wait_policy != LockWaitPolicy::kWait;
+    }
     required.insert(lock_registers.begin(), lock_registers.end());
+    const bool has_distinct_rows = query_.sources.size() == 1 &&
+                                   query_.sources[0].kind == SourceKind::kTable &&
+                                   query_.set_functions.empty();
     PlanNode node = plan_projection(std::move(lock_registers));
     const bool is_distinct = !query_.distinct_keys.empty();
     if (is_distinct && !query_.is_distinct_on) node = add_distinct(std::move(node), required);
     if (!query_.sort_keys.empty() && !is_ordered_) node = add_sort(std::move(node), required);
     if (is_distinct && query_.is_distinct_on) node = add_distinct(std::move(node), required);
-    if (!query_.locks.empty()) node = planner_.make_node(LockNode{std::move(query_.locks)}, std::move(node));
+    if (!query_.locks.empty())
+      node = planner_.make_node(LockNode{std::move(query_.locks), has_distinct_rows}, std::move(node));
     if (query_.offset.kind == ExpressionKind::kNull && query_.limit.kind == ExpressionKind::kNull)
       return node;
     LimitNode limit{std::move(query_.offset), std::move(query_.limit)};
@@ -145,7 +152,9 @@ class ClausePlanner {
     for (size_t index = 0; query_.includes_ties && index < query_.sort_keys.size(); ++index)
       add_registers(query_.sort_keys[index].value, required);
     SortNode sort{query_.sort_keys, select_registers(required, query_.registers)};
-    if (!query_.is_distinct_on && !query_.includes_ties && query_.offset.is_invariant &&
+    const bool skips_rows =
+        std::ranges::count(query_.locks, LockWaitPolicy::kSkipLocked, &RowLock::wait_policy) > 0;
+    if (!query_.is_distinct_on && !query_.includes_ties && !skips_rows && query_.offset.is_invariant &&
         query_.limit.is_invariant) {
       sort.offset = query_.offset;
       sort.limit = query_.limit;

@@ -22,13 +22,19 @@ struct Jump {
 };
 
 // An error that another execution of the statement would not repeat must not decide its result.
+// LockDecisions repeats that of NOWAIT.
 bool matches_handler(const RoutineBranch& handler, const SqlError& error) {
-  if (!error.is_data_dependent()) return false;
+  if (!error.is_data_dependent() && error.code != sqlstate::kLockNotAvailable) return false;
   return std::ranges::any_of(handler.error_codes, [&](const std::string& code) {
     if (code.empty())
       return error.code != sqlstate::kAssertFailure && error.code != sqlstate::kFeatureNotSupported;
     return code == error.code || (code.ends_with("000") && error.code.starts_with(code.substr(0, 2)));
   });
+}
+
+// For a query of which only one row is used. A lock on a second row would hide it from other queue workers.
+bool stops_at_first_row(const Plan& plan) {
+  return plan.body->tries_locks && plan.kind == StatementKind::kSelect;
 }
 
 class RoutineRunner {
@@ -246,7 +252,7 @@ class RoutineRunner {
         throw_raised_error(sqlstate::kTooManyRows, "query returned more than one row");
       if (row) return false;  // Stopping costs an exception, which a query of one row avoids.
       row = RoutineFrame::make_row(plan, values, frame_.takes_field_names(step.targets));
-      return true;
+      return allows_one_row || !stops_at_first_row(plan);
     });
     if (!row && step.is_strict) throw_raised_error(sqlstate::kNoDataFound, "query returned no rows");
     if (has_targets) {
@@ -274,7 +280,7 @@ class RoutineRunner {
       std::vector<Value> copies;
       std::ranges::transform(row, std::back_inserter(copies), &RoutineField::value);
       emit_row(copies);
-      return true;
+      return function_.record.returns_set || !stops_at_first_row(*prepared.plan);
     });
     set_row_count(row_count);
     set_found(row_count > 0);

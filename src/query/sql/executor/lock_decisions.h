@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "query/sql/functions/row_lock_observer.h"
+
+namespace redoguard::sql {
+
+// Which rows the SKIP LOCKED and NOWAIT clauses of one statement get. That depends on other transactions, so
+// the run that takes the locks records it, and every later run repeats it. A repetition thus skips the rows
+// that have been inserted or released since.
+class LockDecisions {
+ public:
+  // `recorded` is from encode_decisions, and must outlive the run. If it is empty, the run decides anew.
+  void start_run(ByteSpan recorded) {
+    recorded_ = recorded;
+    has_clause_ = false;
+    if (!hashes_.empty()) hashes_ = std::vector<uint64_t>();
+  }
+  // Called before such a clause reads its rows. Returns an upper bound for the rows that SKIP LOCKED can get.
+  [[nodiscard]] size_t start_clause();
+  // Returns whether the statement gets the row, and then reports its lock to `observer`. Without `observer`,
+  // no other transaction has locks. `policy` is not kWait.
+  [[nodiscard]] bool try_lock_row(RowLockObserver* observer, const Table& table, ByteSpan key,
+                                  LockStrength strength, LockWaitPolicy policy);
+  // Empty if the run has reached no such clause, or has repeated its decisions.
+  [[nodiscard]] Bytes encode_decisions() { return has_clause_ ? encode_hashes() : Bytes(); }
+
+ private:
+  [[nodiscard]] Bytes encode_hashes();
+  [[nodiscard]] bool is_recorded(uint64_t hash) const;
+
+  ByteSpan recorded_;  // The sorted hashes, and then one byte.
+  bool has_clause_ = false;
+  std::vector<uint64_t>
+      hashes_;  // Of the rows that SKIP LOCKED has locked, and that NOWAIT has been refused.
+};
+
+}  // namespace redoguard::sql
