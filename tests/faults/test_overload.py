@@ -60,8 +60,8 @@ def assert_no_eviction_or_failover(cluster):
     assert cluster.get_status()["epoch"] == expected_epoch
 
 
-def measure_rates(cluster, rate, seconds):
-    """Returns the offered and committed payments per second of a verified run; rate=0 is a closed loop."""
+def run_bench(cluster, rate, seconds):
+    """Returns the report of a verified run; rate=0 is a closed loop."""
     arguments = f"--rate {rate} --connections 1000 --duration {seconds}s --warmup {WARMUP_SECONDS}s"
     arguments += " --accounts 20000 --max-queue-delay 1s --json"
     report = json.loads(cluster.run_command("bench", *arguments.split(), check=False).stdout)
@@ -70,6 +70,24 @@ def measure_rates(cluster, rate, seconds):
         f"latency_ms={report['latency_ms']} payments={report['payments']} errors={report['errors']}"
     )
     assert report["passed"], report["verification"]
+    return report
+
+
+def measure_capacity(cluster, seconds=2):
+    """Returns an upper estimate of the payments per second of a closed loop.
+
+    It includes the payments that commit after `seconds`: on a slow core, the first ones of 1,000 connections
+    can take that long, because they start together without routes, plans or cached pages.
+    """
+    report = run_bench(cluster, 0, seconds)
+    committed_count = report["payments"]["acknowledged"] + report["payments"]["resolved_as_duplicate"]
+    assert committed_count > 0
+    return max(report["payments_per_second"], committed_count / (WARMUP_SECONDS + seconds))
+
+
+def measure_rates(cluster, rate, seconds):
+    """Returns the offered and committed payments per second of an open loop."""
+    report = run_bench(cluster, rate, seconds)
     outcomes = "acknowledged", "resolved_as_duplicate", "refused", "unknown", "dropped"
     offered_count = sum(report["payments"][outcome] for outcome in outcomes)
     return offered_count / (WARMUP_SECONDS + seconds), report["payments_per_second"]
@@ -79,8 +97,7 @@ def measure_rates(cluster, rate, seconds):
 def test_overload_on_two_cores_causes_no_eviction_or_failover(cluster):
     set_affinity(cluster, "", sorted(os.sched_getaffinity(0))[:2])
     with assert_no_eviction_or_failover(cluster):
-        _, capacity = measure_rates(cluster, rate=0, seconds=2)
-        assert capacity > 0
+        capacity = measure_capacity(cluster)
         assert measure_rates(cluster, OVERLOAD_FACTOR * capacity, seconds=4)[1] > 0
 
 
@@ -88,8 +105,7 @@ def test_overload_on_two_cores_causes_no_eviction_or_failover(cluster):
 def test_overload_causes_no_eviction_or_failover(cluster):
     set_affinity(cluster, "", {min(os.sched_getaffinity(0))})
     with assert_no_eviction_or_failover(cluster):
-        _, capacity = measure_rates(cluster, rate=0, seconds=2)
-        assert capacity > 0
+        capacity = measure_capacity(cluster)
         offered_rate = 0
         # The capacity is the highest rate of any run, because caches and placement improve under load.
         while offered_rate < OVERLOAD_FACTOR * capacity:

@@ -131,6 +131,7 @@ void Dispatcher::send_program(ClientTransaction& transaction, std::span<const In
     return fail_transaction(transaction, CommitOutcome::kCancelled, kCancellationReason);
   const TaskHeader header{.id = {context_.identity.instance, transaction.number},
                           .routing_key = get_routing_key(transaction),
+                          .placement_version = control_.placement_version,
                           .values = transaction.values,
                           .kind = get_task_kind(request.placement),
                           .is_background = request.placement.is_background,

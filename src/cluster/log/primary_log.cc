@@ -241,9 +241,9 @@ void PrimaryLog::process_point_lookups() {
 }
 
 void PrimaryLog::process_report(const WriterReport& report) {
-  const uint64_t transfer_count = report.page_transfer_count - writer_report_.page_transfer_count;
-  context_.statistics.page_transfer_count += transfer_count;
-  routes_.get_contention_detector().record_transfers(transfer_count);
+  context_.statistics.page_transfer_count += report.page_transfer_count - writer_report_.page_transfer_count;
+  routes_.get_contention_detector().record_transfer_waits(report.transfer_wait_count -
+                                                          writer_report_.transfer_wait_count);
   context_.statistics.cached_page_count = report.cached_page_count;
   writer_report_ = report;
 }
@@ -288,7 +288,7 @@ void PrimaryLog::update_control(const Admission& admission) {
       std::min(context_.state.view->usable_disk_size, context_.protection.get_standby_usable_disk_size());
   control.returns_own_programs = !context_.get_configuration().switchover_target.empty();
   control.returns_forwarded_programs = control.returns_own_programs || context_.state.is_draining;
-  control.routes_version = routes_.get_version();
+  control.placement_version = routes_.get_version();
   control.abandoned_part_scns = streams_.get_abandoned_part_scns();
   control.accepted_scn =
       std::min(last_record_scn_, streams_.get_own_stream().get_appender().get_accepted_scn());

@@ -36,9 +36,18 @@ enum class TaskKind : uint8_t {
   return placement.frees_space ? TaskKind::kFreeSpace : TaskKind::kWrite;
 }
 
+// Identifies the state from which an instance selects executors.
+struct PlacementVersion {
+  uint64_t routes_version = 0;    // Of AnnounceRoutes, so all instances can compare it.
+  uint64_t contention_count = 0;  // How often this instance's ContentionDetector has started to report.
+
+  friend bool operator==(const PlacementVersion&, const PlacementVersion&) = default;
+};
+
 struct TaskHeader {
   TransactionId id;
   RoutingKey routing_key;
+  PlacementVersion placement_version;  // Of the origin, when it selected the executor.
   std::optional<StoredValues> values;
   TaskKind kind = TaskKind::kWrite;
   bool is_background = false;  // See ProgramPlacement.

@@ -21,8 +21,7 @@ class RouteExchange {
   void deliver_samples(TimePoint now);
   [[nodiscard]] const RouteTable& get_routes() const { return current_.routes; }
   [[nodiscard]] ContentionDetector& get_contention_detector() { return contention_; }
-  // Increases when the programs that wait for pages should be dispatched again.
-  [[nodiscard]] uint64_t get_version() const { return current_.version + contention_count_; }
+  [[nodiscard]] PlacementVersion get_version() const { return {current_.version, contention_count_}; }
 
  private:
   void start_planning(const PeerGroup::InstanceList& instances);

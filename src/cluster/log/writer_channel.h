@@ -23,8 +23,7 @@ struct WriterControl {
   bool returns_forwarded_programs = false;
   bool returns_own_programs = false;
   Scn accepted_scn;  // Storage has accepted the writer's records up to it.
-  uint64_t routes_version =
-      0;  // When it changes, short programs that wait for pages return to their origins.
+  PlacementVersion placement_version;
   // Per own or adopted stream, the first part of the last transaction that an earlier writer left unfinished;
   // 0 if none.
   ScnVector abandoned_part_scns;
@@ -79,6 +78,7 @@ struct WriterReport {
   uint64_t membership_id = 0;  // The writer makes no further record with the pages of an earlier one.
   bool has_lost_messages = false;
   uint64_t page_transfer_count = 0;
+  uint64_t transfer_wait_count = 0;  // See PageOwnership.
   uint64_t cached_page_count = 0;
 };
 

@@ -8,12 +8,12 @@ namespace {
 class ContentionDetectorTest : public testing::Test {
  protected:
   // Returns whether the contention starts in this window.
-  bool run_window(uint64_t transfer_count) {
-    detector_.record_transfers(transfer_count);
+  bool run_window(uint64_t wait_count) {
+    detector_.record_transfer_waits(wait_count);
     return detector_.update_state(now_ += ContentionDetector::kWindowDuration);
   }
 
-  static constexpr uint64_t kThreshold = ContentionDetector::kMinTransferCount;
+  static constexpr uint64_t kThreshold = ContentionDetector::kMinWaitCount;
   ContentionDetector detector_;
   TimePoint now_;
 };

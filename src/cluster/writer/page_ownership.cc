@@ -154,6 +154,7 @@ void PageOwnership::process_message(const GrantPage& message) {
   REDOGUARD_CHECK(page != nullptr && page->state == State::kRequested, "page_id={}", message.page_id);
   if (message.page.size() != kPageSize) return start_load(*page);
   ++transfer_count_;
+  transfer_wait_count_ += std::max<size_t>(page->waiters.size(), 1);
   install_content(*page, message.page.data(), message.dependencies);
 }
 

@@ -64,6 +64,8 @@ class PageOwnership {
   [[nodiscard]] size_t get_capacity() const { return capacity_; }
   [[nodiscard]] size_t get_page_count() const { return pages_.size(); }
   [[nodiscard]] uint64_t get_transfer_count() const { return transfer_count_; }
+  // Counts each transfer once for every transaction that waited for it, and at least once.
+  [[nodiscard]] uint64_t get_transfer_wait_count() const { return transfer_wait_count_; }
 
   void process_message(const RequestPage& message);
   void process_message(const TransferPage& message);
@@ -119,6 +121,7 @@ class PageOwnership {
   std::unique_ptr<Timer> retry_timer_;
   uint64_t last_generation_ = 0;
   uint64_t transfer_count_ = 0;
+  uint64_t transfer_wait_count_ = 0;
 };
 
 }  // namespace redoguard

@@ -82,7 +82,7 @@ void PrimaryWriter::apply_input() {
   has_new_tasks_ = has_new_tasks_ || !input_.tasks.empty();
   if (has_new_tasks_ && std::exchange(is_ticking_slowly_, false)) tick_timer_->start_after(0s);
   if (control.view != view_) change_membership();
-  if (std::exchange(routes_version_, control.routes_version) != control.routes_version)
+  if (std::exchange(placement_version_, control.placement_version) != control.placement_version)
     return_waiting_programs();
   context_.ownership.set_applier_scns(control.membership_scn, input_.published_scn);
   context_.value_storage.set_accepted_offset(input_.accepted_offset);
@@ -95,14 +95,14 @@ void PrimaryWriter::apply_input() {
   }
 }
 
-// Each program that stayed on its former executor would take the hot pages from the new one.
+// ShortRunner returns those that miss a page later.
 void PrimaryWriter::return_waiting_programs() {
   context_.transactions.visit_transactions([this](WriterTransaction& transaction) {
     const bool is_acquiring_pages =
         transaction.state == ExecutionState::kAwaitingPage ||
-        (transaction.state == ExecutionState::kReady && !transaction.needed_pages.empty());
-    if (is_acquiring_pages && !transaction.is_sliced &&
-        !transaction.task.header.routing_key.needs_coordinator)
+        (transaction.state == ExecutionState::kReady && !transaction.needed_pages.empty()) ||
+        transaction.state == ExecutionState::kAwaitingSlicedRun;
+    if (is_acquiring_pages && context_.has_outdated_placement(transaction))
       end_transaction(transaction, std::nullopt, {});
   });
 }
@@ -245,6 +245,7 @@ void PrimaryWriter::publish_report() {
   channel_->publish_report({.membership_id = view_->membership_id,
                             .has_lost_messages = context_.links.has_lost_messages(),
                             .page_transfer_count = context_.ownership.get_transfer_count(),
+                            .transfer_wait_count = context_.ownership.get_transfer_wait_count(),
                             .cached_page_count = context_.ownership.get_page_count()},
                            context_.sampler.take_samples(context_.loop.get_time()));
 }

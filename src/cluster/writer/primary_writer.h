@@ -58,7 +58,7 @@ class PrimaryWriter {
   ShortRunner short_runner_;
   SlicedRunner sliced_runner_;
   std::shared_ptr<const SiteView> view_;
-  uint64_t routes_version_ = 0;
+  PlacementVersion placement_version_;
   TimePoint next_expiry_time_;
   TimePoint next_pin_check_time_;
   bool has_new_tasks_ = false;  // Since the last tick.

@@ -1,3 +1,4 @@
+#include "cluster/placement/contention_detector.h"
 #include "cluster/writer/test_writers.h"
 
 namespace redoguard::writer_test {
@@ -201,11 +202,59 @@ TEST_F(PrimaryWriterTest, NewRoutesReturnAProgramThatWaitsForAPage) {
   const TransactionId waiting_id = submit_query(make_insert('t', 0, 1), 1);
   const auto& transactions = writers_[1].writer->get_context().transactions;
   ASSERT_TRUE(environment_.get_scheduler().run_until([&] { return !transactions.is_empty(); }, 1s));
-  ++writers_[1].input.control.routes_version;
+  ++writers_[1].input.control.placement_version.routes_version;
   writers_[1].channel->send_input(writers_[1].input);
   finish_queries();
   EXPECT_EQ(submissions_[waiting_id.number].result->disposition, Disposition::kReturned);
   EXPECT_EQ(run_query(make_insert('t', 0, 1)).result->outcome, CommitOutcome::kCommitted);
+}
+
+TEST_F(PrimaryWriterTest, NewRoutesReturnAnEscalatedProgramButNoLargeOne) {
+  start_writers(2);
+  const TransactionId escalated_id = submit_query(make_insert('t', 0, 1), 1);
+  const TransactionId large_id = submit_query(make_insert('u', 0, 1), 1);
+  auto& transactions = writers_[1].writer->get_context().transactions;
+  ASSERT_TRUE(environment_.get_scheduler().run_until([&] { return !transactions.is_empty(); }, 1s));
+  transactions.visit_transactions([&](WriterTransaction& transaction) {
+    transaction.is_sliced = true;
+    transaction.is_escalated = transaction.task.header.id == escalated_id;
+  });
+  ++writers_[1].input.control.placement_version.routes_version;
+  writers_[1].channel->send_input(writers_[1].input);
+  finish_queries();
+  EXPECT_EQ(submissions_[escalated_id.number].result->disposition, Disposition::kReturned);
+  EXPECT_EQ(submissions_[large_id.number].result->outcome, CommitOutcome::kCommitted);
+}
+
+TEST_F(PrimaryWriterTest, ProgramThatArrivesAfterNewRoutesReturnsIfItsOriginLackedThemAndItMissesAPage) {
+  start_writers(2);
+  const PlacementVersion version{.routes_version = 8, .contention_count = 1};
+  writers_[1].input.control.placement_version = version;
+  const auto get_disposition = [&](uint32_t origin, PlacementVersion origin_version, char table) {
+    submit_task(fmt::format("SELECT count(*) FROM {}", table), 1,
+                {.id = {{origin}}, .placement_version = origin_version});
+    finish_queries();
+    return submissions_.back().result->disposition;
+  };
+  EXPECT_EQ(get_disposition(1, {.contention_count = 1}, 't'), Disposition::kReturned);
+  EXPECT_EQ(get_disposition(2, {.routes_version = 8}, 't'), Disposition::kReturned);
+  // The contention counts of two instances are unrelated.
+  EXPECT_EQ(get_disposition(1, {.routes_version = 8}, 't'), Disposition::kFinished);
+  EXPECT_EQ(get_disposition(1, {}, 't'), Disposition::kFinished);
+  EXPECT_EQ(get_disposition(1, {}, 'u'), Disposition::kReturned);
+  EXPECT_EQ(get_disposition(1, {.routes_version = 16}, 'u'), Disposition::kFinished);
+}
+
+TEST_F(PrimaryWriterTest, TransferCountsOnceForEachWaitingTransaction) {
+  constexpr uint32_t kTransactionCount = 50;
+  start_writers(2);
+  run_query(make_insert('t', 0, 1));
+  for (uint32_t index = 0; index < kTransactionCount; ++index) submit_query("SELECT count(*) FROM t", 1);
+  finish_queries();
+  run_for(1s);
+  const WriterReport report = writers_[1].channel->take_output(false).report;
+  EXPECT_LT(report.page_transfer_count, ContentionDetector::kMinWaitCount);
+  EXPECT_GE(report.transfer_wait_count, kTransactionCount);
 }
 
 TEST_F(PrimaryWriterTest, CommitFollowsALoadedPageThatIsNewerThanTheClock) {

@@ -79,6 +79,8 @@ void ShortRunner::run_transaction(WriterTransaction& transaction, std::optional<
     handle_locked_page(transaction);
   } else if (run_.get_missing_pages().empty()) {
     wait_for_values(transaction);
+  } else if (context_.has_outdated_placement(transaction)) {
+    context_.committer.return_transaction(transaction, Disposition::kReturned);
   } else if (needs_escalation(transaction)) {
     transaction.escalate_to_slices();
     context_.transactions.set_state_with_priority(transaction, ExecutionState::kAwaitingSlicedRun);

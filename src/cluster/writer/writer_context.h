@@ -32,6 +32,16 @@ struct WriterContext {
   uint64_t max_records_size = 0;
   const WriterControl* control = nullptr;
 
+  // Whether `transaction` is short, and its origin might select another executor now. It then returns there
+  // instead of waiting for pages, because it would take the hot pages from the new executor.
+  [[nodiscard]] bool has_outdated_placement(const WriterTransaction& transaction) const {
+    const TaskHeader& task = transaction.task.header;
+    if ((transaction.is_sliced && !transaction.is_escalated) || task.routing_key.needs_coordinator)
+      return false;
+    if (task.id.origin == identity.instance) return task.placement_version != control->placement_version;
+    return task.placement_version.routes_version < control->placement_version.routes_version;
+  }
+
   // Call it when `transaction`, or the run that it waits for, has advanced.
   void extend_deadline(WriterTransaction& transaction) const {
     transaction.deadline = std::max(transaction.deadline, batch_time + log_settings.commit_timeout);
