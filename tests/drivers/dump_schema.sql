@@ -53,3 +53,11 @@ INSERT INTO limits VALUES (1);
 CREATE VIEW limited_bookings AS SELECT id FROM bookings NATURAL JOIN limits;
 CREATE VIEW booking_labels AS SELECT (SELECT label FROM limits) FROM bookings;
 ALTER TABLE limits ADD COLUMN label text DEFAULT 'later';
+CREATE FUNCTION dump_bank.add_note() RETURNS trigger LANGUAGE plpgsql
+  AS $$ BEGIN INSERT INTO dump_books.notes VALUES (TG_NAME, TG_ARGV[0]); RETURN NEW; END $$;
+CREATE TRIGGER "Opened" AFTER INSERT OR UPDATE OF state ON accounts FOR EACH ROW
+  WHEN (NEW.state = 'open'::state) EXECUTE FUNCTION add_note('it''s');
+CREATE TRIGGER booked BEFORE INSERT ON bookings FOR EACH ROW
+  WHEN (NEW.booked = '2024-01-01 02:00') EXECUTE FUNCTION add_note();
+CREATE TRIGGER disabled AFTER INSERT ON entries EXECUTE FUNCTION add_note();
+ALTER TABLE entries DISABLE TRIGGER disabled;

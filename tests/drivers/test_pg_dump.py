@@ -19,6 +19,7 @@ USAGE_SCRIPT = """
     SELECT get_balance(1), * FROM list_accounts(1), split_sum(5, 1);
     INSERT INTO accounts ("Owner Name") VALUES ('new') RETURNING account_id > 2, ticket > 105, balance, state;
     INSERT INTO entries DEFAULT VALUES RETURNING entry_id > 2, nextval('unused_numbers');
+    SELECT * FROM notes WHERE author IS DISTINCT FROM 'nobody' ORDER BY 1;
     SELECT obj_description('accounts'::regclass), col_description('accounts'::regclass, 3);
     SELECT conname, contype FROM pg_constraint WHERE connamespace::regnamespace::text LIKE 'dump%' ORDER BY 1;
     SELECT indexname FROM pg_indexes WHERE schemaname LIKE 'dump%' ORDER BY 1;

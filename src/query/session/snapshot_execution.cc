@@ -296,7 +296,7 @@ LoggedStatement& SnapshotExecution::get_logged_statement() {
   LoggedStatement& logged = transaction_.program.get_statement(*log_index_);
   if (!request_.sequence_values.empty())
     transaction_.program.set_sequence_values(logged, request_.sequence_values);
-  if (plan_.uses_session_functions || plan_.calls_stored_function || answers_)
+  if (plan_.uses_session_functions || plan_.calls_stored_function || answers_ || has_read_session_)
     transaction_.program.set_statement_inputs(logged, encode_value(get_answers()));
   return logged;
 }
@@ -382,7 +382,8 @@ void SnapshotExecution::transfer_copy_data(bool is_executed) {
     if (!is_done) program.reserve_parameters([this] { context_.yield_to_other_sessions(); });
     context_.yield_to_other_sessions();
     transaction_.charge_memory();
-    if (is_executed && (is_done || batch.size >= kCopyBatchSize)) {
+    // A trigger must see the COPY as one statement.
+    if (is_executed && (is_done || (batch.size >= kCopyBatchSize && !plan_.calls_stored_function))) {
       result_row_count_ += execute_plan(program.get_parameters(batch), transaction_.snapshot.get_run());
       batch = {.offset = batch.offset + batch.size};
     }
@@ -425,7 +426,10 @@ Scn SnapshotExecution::get_current_scn() {
   return get_answers().current_scn = transaction_.snapshot.reveal_scn();
 }
 
-std::optional<Scn> SnapshotExecution::get_last_commit_scn() { return context_.last_commit_scn; }
+std::optional<Scn> SnapshotExecution::get_last_commit_scn() {
+  has_read_session_ = true;
+  return context_.last_commit_scn;
+}
 
 Scn SnapshotExecution::wait_for_scn(Scn scn) {
   may_need_replacement_ |= transaction_.snapshot.is_pinned();
@@ -454,7 +458,10 @@ std::vector<sql::ReplicationRow> SnapshotExecution::fetch_replication_rows() {
   });
 }
 
-uint32_t SnapshotExecution::get_process_id() { return context_.process_id; }
+uint32_t SnapshotExecution::get_process_id() {
+  has_read_session_ = true;
+  return context_.process_id;
+}
 
 void SnapshotExecution::check_session_access() {
   if (!plan_.reads_table || !transaction_.may_commit_writes()) return;
@@ -475,11 +482,15 @@ bool SnapshotExecution::signal_session(int32_t process_id, sql::SessionSignal si
 }
 
 std::string SnapshotExecution::get_user_name() {
+  has_read_session_ = true;
   return context_.variables.get_values().assumed_role_id ? context_.variables.get_text("role")
                                                          : context_.identity.user_name;
 }
 
-std::string SnapshotExecution::get_database_name() { return context_.identity.database_name; }
+std::string SnapshotExecution::get_database_name() {
+  has_read_session_ = true;
+  return context_.identity.database_name;
+}
 
 std::string SnapshotExecution::get_setting(std::string_view name) {
   if (has_changed_setting_) {

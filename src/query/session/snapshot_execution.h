@@ -101,6 +101,7 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions, sql::Sequen
   sql::RandomSource random_;
   StatementSequences sequences_{request_.sequence_values, this};
   std::optional<StatementInputs> answers_;
+  bool has_read_session_ = false;  // The plan does not tell if a referential action fires a trigger.
   std::optional<sql::SqlError> start_error_;  // Of start_without_fetch; the first fetch reports it.
   bool is_started_ = false;
   bool may_need_replacement_ = false;  // The result depends on the snapshot's SCN, or lacks discarded rows.

@@ -97,7 +97,7 @@ class StatementAuthorizer {
         return true;
       case PG_QUERY__NODE__NODE_DROP_STMT:
         for (const Node* object : NodeList(node.drop_stmt->objects, node.drop_stmt->n_objects))
-          check_removal(find_named_securable(statement_, node.drop_stmt->remove_type, *object));
+          check_removal(node.drop_stmt->remove_type, *object);
         return true;
       case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
         for (const Node* table : NodeList(node.truncate_stmt->relations, node.truncate_stmt->n_relations))
@@ -193,9 +193,10 @@ class StatementAuthorizer {
     }
   }
 
-  // The owner of a schema may drop what it contains.
-  void check_removal(const std::optional<Securable>& object) {
-    if (!object || object->name.schema.empty() ||
+  // The owner of a schema may drop what it contains, but not a trigger of another role's table.
+  void check_removal(PgQuery__ObjectType type, const Node& name) {
+    const std::optional<Securable> object = find_named_securable(statement_, type, name);
+    if (!object || object->name.schema.empty() || type == PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER ||
         !rights_.has_privileges_of(
             read_access_list(store_, make_schema_securable(object->name.schema)).owner_id))
       check_owner(object);

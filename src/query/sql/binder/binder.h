@@ -8,6 +8,18 @@
 
 namespace redoguard::sql {
 
+struct NamedExpression {
+  std::string name;
+  Expression expression;
+  bool is_hidden = false;  // Only a reference by name finds it.
+};
+
+// OLD or NEW of a trigger, or a record variable.
+struct WholeRow {
+  Expression is_present;  // Otherwise the row is NULL, and so are its fields.
+  std::vector<NamedExpression> fields;
+};
+
 class Binder {
  public:
   explicit Binder(std::span<const TypeId> parameter_types) : coercer_(parameter_types) {}
@@ -40,6 +52,7 @@ class Binder {
                              bool /*is_array*/) {}
   // `elements` will get a common type. `leading_type` is that of the left operand of IN, or else untyped.
   virtual void adapt_elements(std::span<Expression> /*elements*/, Type /*leading_type*/) {}
+  virtual std::optional<WholeRow> find_whole_row(std::string_view name);
   // `left name ANY (array)`, or ALL.
   Expression make_array_operator(std::string_view name, bool is_all, Expression left, Expression array);
   std::vector<Expression> bind_function_arguments(std::string_view function_name, NodeList nodes);
@@ -81,6 +94,12 @@ class Binder {
                          int64_t comparison = 0);
   Expression bind_function(const PgQuery__FuncCall& node);
   Expression bind_value_function(const PgQuery__SQLValueFunction& node);
+
+  // In binder_rows.cc. The optional results are nullopt unless the operands are whole rows.
+  std::optional<WholeRow> bind_whole_row(const Node& node);
+  [[gnu::noinline]] std::optional<Expression> bind_distinct_rows(const Node& left, const Node& right);
+  [[gnu::noinline]] std::optional<Expression> bind_row_conversion(std::string_view name, NodeList arguments);
+  [[gnu::noinline]] Expression bind_null_test(const PgQuery__NullTest& node);
 
   std::vector<VisibleTable> tables_;
 

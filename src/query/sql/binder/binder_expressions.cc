@@ -84,8 +84,7 @@ Expression Binder::bind_node(const Node& node) {
     case PG_QUERY__NODE__NODE_BOOL_EXPR:
       return bind_logical_operator(*node.bool_expr);
     case PG_QUERY__NODE__NODE_NULL_TEST:
-      return negate_if(node.null_test->nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NOT_NULL,
-                       make_null_test(bind_node(*node.null_test->arg)));
+      return bind_null_test(*node.null_test);
     case PG_QUERY__NODE__NODE_BOOLEAN_TEST:
       return bind_boolean_test(*node.boolean_test);
     case PG_QUERY__NODE__NODE_CASE_EXPR:
@@ -235,6 +234,7 @@ Expression Binder::bind_binary_operator(std::string_view name, Expression left, 
 Expression Binder::bind_distinct(const Node& left, const Node& right) {
   if (is_null_literal(left) || is_null_literal(right))
     return make_negation(make_null_test(bind_node(is_null_literal(right) ? left : right)));
+  if (std::optional<Expression> difference = bind_distinct_rows(left, right)) return std::move(*difference);
   Expression comparison = bind_binary_operator("<>", bind_node(left), right);
   comparison.kind = ExpressionKind::kIsDistinct;
   return comparison;
@@ -412,6 +412,8 @@ Expression Binder::bind_function(const PgQuery__FuncCall& node) {
   const std::string_view name = get_builtin_name({node.funcname, node.n_funcname});
   if (has_function_flag(name, kReturnsSet))
     throw_unsupported(fmt::format("the set-returning function {} in {}", name, clause_));
+  if (std::optional<Expression> json = bind_row_conversion(name, {node.args, node.n_args}))
+    return std::move(*json);
   std::vector<Expression> arguments = bind_function_arguments(name, {node.args, node.n_args});
   if (find_aggregate_function(name))
     throw_error(sqlstate::kGroupingError, "aggregate functions are not allowed in {}", clause_);

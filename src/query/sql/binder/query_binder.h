@@ -23,12 +23,6 @@ class BindingHost {
   ~BindingHost() = default;
 };
 
-struct NamedExpression {
-  std::string name;
-  Expression expression;
-  bool is_hidden = false;  // Only a reference by name finds it.
-};
-
 // Binds the queries of one statement. To the expressions of its base classes it adds columns, subqueries,
 // aggregates, windows and set-returning functions. Methods throw SqlError, after which it is unusable.
 class QueryBinder final : public CatalogBinder {
@@ -119,6 +113,7 @@ class QueryBinder final : public CatalogBinder {
   void convert_result(size_t index, Expression& result);
   // Returns its index in `functions`.
   size_t add_function(std::string name, FunctionRecord record);
+  [[nodiscard]] StoredFunction compile_trigger(const Trigger& trigger);
   [[nodiscard]] const std::vector<EnumType>& get_enum_types() const { return coercer_.get_enum_types(); }
 
   [[nodiscard]] std::span<const size_t> get_references() const { return references_; }
@@ -216,6 +211,7 @@ class QueryBinder final : public CatalogBinder {
   void bind_stored_relation(const PgQuery__RangeVar& node, Source& source);
   [[gnu::noinline]] void bind_view(const QualifiedName& name, Source& source);
   Expression bind_routine_parameter(size_t index);
+  std::optional<WholeRow> find_whole_row(std::string_view name) override;
   [[nodiscard]] std::optional<size_t> find_routine_parameter(NodeList fields) const;
   Type use_parameter_type(const FunctionParameter& parameter);
   // These two return nothing, and bind nothing, unless the function is stored.

@@ -145,6 +145,17 @@ Expression QueryBinder::bind_routine_parameter(size_t index) {
   return value;
 }
 
+std::optional<WholeRow> QueryBinder::find_whole_row(std::string_view name) {
+  if (routine_bindings_ == nullptr || view_ != nullptr) return std::nullopt;
+  const auto record = std::ranges::find(routine_bindings_->records, name, &RoutineBindings::Record::name);
+  if (record == routine_bindings_->records.end() || find_relation(name) != nullptr) return std::nullopt;
+  size_t index = record->first_index;
+  WholeRow row{bind_routine_parameter(index++)};
+  for (const std::string& field_name : record->field_names)
+    row.fields.push_back({field_name, bind_routine_parameter(index++)});
+  return row;
+}
+
 std::optional<size_t> QueryBinder::find_routine_parameter(NodeList fields) const {
   if (routine_bindings_ == nullptr || view_ != nullptr) return std::nullopt;
   const std::vector<RoutineBindings::Parameter>& parameters = routine_bindings_->parameters;
@@ -182,6 +193,15 @@ size_t QueryBinder::add_function(std::string name, FunctionRecord record) {
   return functions.size() - 1;
 }
 
+StoredFunction QueryBinder::compile_trigger(const Trigger& trigger) {
+  StoredFunction function = compile_function(
+      trigger.function.name, get_trigger_function(*coercer_.objects, trigger.function), search_path_prefix);
+  // An AFTER trigger runs when no scan is open. A trigger cannot change the schema.
+  if (trigger.is_before && compute_call_effect(function.routine, *coercer_.objects) >= CallEffect::kWrites)
+    call_effect = std::max(call_effect, CallEffect::kWrites);
+  return function;
+}
+
 std::optional<Expression> QueryBinder::bind_stored_call(const PgQuery__FuncCall& node) {
   if (!may_be_stored_function(node)) return std::nullopt;
   const QualifiedName name = get_qualified_name({node.funcname, node.n_funcname});
@@ -209,6 +229,7 @@ std::optional<Expression> QueryBinder::bind_stored_call(const PgQuery__FuncCall&
     throw_error(sqlstate::kAmbiguousFunction, "function {} is not unique",
                 describe_call(name.name, arguments));
   const FunctionRecord& record = *match.record;
+  if (record.is_trigger) throw_unsupported("a direct call of a trigger function");
   access.add_object_use(make_function_securable(object->name.name, record), privilege::kExecute);
   std::vector<Expression> values;
   for (const FunctionParameter* input : record.list_inputs()) {

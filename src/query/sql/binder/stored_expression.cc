@@ -66,14 +66,22 @@ void convert_literals(Expression& expression, const ExpressionEnvironment& envir
 
 Expression bind_definition_text(const Table& table, std::string_view text, ExpressionUse use,
                                 const ExpressionEnvironment& environment) {
-  constexpr std::array<std::string_view, 6> kClauses{
-      "CHECK", "DEFAULT", "column generation expressions", "USING", "index expressions", "index predicates"};
+  constexpr std::array<std::string_view, 7> kClauses{"CHECK",
+                                                     "DEFAULT",
+                                                     "column generation expressions",
+                                                     "USING",
+                                                     "trigger WHEN conditions",
+                                                     "index expressions",
+                                                     "index predicates"};
   const std::string_view clause = kClauses.at(use.kind);
   const ParsedExpression parsed(text);
   Binder binder({});
   binder.set_object_resolver(environment.objects);
-  binder.add_table(table, table.get_local_name());
-  const bool is_condition = use.kind == ExpressionUse::kCheck || use.kind == ExpressionUse::kIndexCondition;
+  const bool is_trigger_condition = use.kind == ExpressionUse::kTriggerCondition;
+  binder.add_table(table, is_trigger_condition ? "old" : table.get_local_name());
+  if (is_trigger_condition) binder.add_table(table, "new");
+  const bool is_condition =
+      is_trigger_condition || use.kind == ExpressionUse::kCheck || use.kind == ExpressionUse::kIndexCondition;
   Expression expression = is_condition ? binder.bind_condition(parsed.get_root(), clause)
                                        : binder.bind_expression(parsed.get_root(), clause);
   if (use.kind == ExpressionUse::kDefault && contains_kind(expression, ExpressionKind::kColumn))
@@ -84,8 +92,8 @@ Expression bind_definition_text(const Table& table, std::string_view text, Expre
   if (contains_kind(expression, ExpressionKind::kSlot))
     throw_error(sqlstate::kUndefinedParameter, "a table definition has no parameters");
   convert_literals(expression, environment);
-  if (use.kind == ExpressionUse::kCheck && has_random_call(expression))
-    throw_unsupported("a volatile function in CHECK");
+  if ((use.kind == ExpressionUse::kCheck || is_trigger_condition) && has_random_call(expression))
+    throw_unsupported(fmt::format("a volatile function in {}", clause));
   if ((use.kind == ExpressionUse::kGeneration || use.kind >= ExpressionUse::kIndexColumn) &&
       has_stable_node(expression)) {
     throw_error(sqlstate::kInvalidObjectDefinition, "functions in {} must be marked IMMUTABLE", clause);

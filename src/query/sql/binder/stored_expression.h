@@ -11,7 +11,15 @@ namespace redoguard::sql {
 
 // What an expression is for.
 struct ExpressionUse {
-  enum Kind : uint8_t { kCheck, kDefault, kGeneration, kConversion, kIndexColumn, kIndexCondition };
+  enum Kind : uint8_t {
+    kCheck,
+    kDefault,
+    kGeneration,
+    kConversion,
+    kTriggerCondition,
+    kIndexColumn,
+    kIndexCondition
+  };
 
   Kind kind = kCheck;
   const Column* column = nullptr;  // To which it is assigned, if any.

@@ -114,6 +114,9 @@ void DefinitionEditor::apply_statement() {
       change_.is_recursive = node.rename_stmt->relation->inh != 0;
       apply_rename(*node.rename_stmt);
       break;
+    case PG_QUERY__NODE__NODE_CREATE_TRIG_STMT:
+      create_trigger(*node.create_trig_stmt);
+      break;
     case PG_QUERY__NODE__NODE_INDEX_STMT:
       if (definition_.partition_key && node.index_stmt->concurrent != 0)
         throw_unsupported("CREATE INDEX CONCURRENTLY on a partitioned table");
@@ -217,6 +220,14 @@ void DefinitionEditor::apply_command(const PgQuery__AlterTableCmd& command, size
       return drop_constraint(command.name, command.missing_ok != 0);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint:
       return validate_constraint(command.name);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_EnableTrig:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_EnableTrigUser:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_EnableTrigAll:
+      return enable_triggers(command.name, true);
+    // DISABLE TRIGGER ALL would also disable the foreign keys.
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DisableTrig:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DisableTrigUser:
+      return enable_triggers(command.name, false);
     default:
       throw_unsupported(describe_command(command));
   }

@@ -44,9 +44,9 @@ struct TableChange {
   bool follows_parent = false;
 };
 
-// Applies one CREATE TABLE, ALTER TABLE, ALTER INDEX or CREATE INDEX to a definition, with PostgreSQL's
-// default names and errors. It reads no row: whatever the rows must satisfy becomes a pending part of the
-// definition, and new indexes have no tree. It runs in a computation. Methods throw SqlError.
+// Applies one CREATE TABLE, ALTER TABLE, ALTER INDEX, CREATE INDEX or CREATE TRIGGER to a definition, with
+// PostgreSQL's default names and errors. It reads no row: whatever the rows must satisfy becomes a pending
+// part of the definition, and new indexes have no tree. It runs in a computation. Methods throw SqlError.
 class DefinitionEditor {
  public:
   struct Environment {
@@ -139,6 +139,14 @@ class DefinitionEditor {
   void check_new_relation_name(std::string_view name) const;
   void check_new_constraint_name(std::string_view name) const;
   void require_constraint(std::string_view name) const;
+
+  // In definition_editor_triggers.cc.
+  void create_trigger(const PgQuery__CreateTrigStmt& node);
+  void check_trigger_condition(const TriggerDefinition& trigger, const Expression& condition) const;
+  // An empty `name` stands for all triggers.
+  void enable_triggers(std::string_view name, bool is_enabled);
+  [[nodiscard]] bool is_trigger_column(const TriggerDefinition& trigger, size_t column_index);
+  void drop_column_triggers(size_t column_index);
 
   // In definition_editor_partitions.cc.
   void set_partition_key(const PgQuery__PartitionSpec& node);

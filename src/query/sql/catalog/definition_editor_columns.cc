@@ -178,6 +178,7 @@ void DefinitionEditor::drop_column(size_t column_index) {
     return std::ranges::count(indexes, column_index) > 0;
   };
   const auto is_used = [&](const StoredExpression& stored) { return uses_column(stored, column_index); };
+  drop_column_triggers(column_index);
   if (is_listed(definition_.key_columns)) drop_primary_key();
   std::erase_if(definition_.checks, [&](const CheckDefinition& check) { return is_used(check.condition); });
   std::erase_if(definition_.indexes, [&](const IndexDefinition& index) {
@@ -201,6 +202,7 @@ void DefinitionEditor::drop_column(size_t column_index) {
     std::ranges::for_each(key.columns, renumber);
     if (key.parent_table == definition_.name) std::ranges::for_each(key.parent_columns, renumber);
   }
+  for (TriggerDefinition& trigger : definition_.triggers) std::ranges::for_each(trigger.columns, renumber);
   definition_.columns.erase(definition_.columns.begin() + static_cast<ptrdiff_t>(column_index));
   change_.sources.erase(change_.sources.begin() + static_cast<ptrdiff_t>(column_index));
   change_.needs_rewrite = true;
@@ -217,6 +219,10 @@ void DefinitionEditor::change_type(size_t column_index, const PgQuery__ColumnDef
   for (const ColumnDefinition& other : definition_.columns) {
     if (uses_column(other.generation, column_index))
       throw_unsupported("a change of the type of a column that a generated column uses");
+  }
+  for (const TriggerDefinition& trigger : definition_.triggers) {
+    if (is_trigger_column(trigger, column_index))
+      throw_unsupported("a change of the type of a column that a trigger definition uses");
   }
   const auto load_row_expressions = [this] {
     std::vector<Expression> expressions;
@@ -355,6 +361,10 @@ void DefinitionEditor::rename_column(const std::string& old_name, const std::str
   definition_.visit_row_expressions([&](StoredExpression& stored) {
     stored.text = rewrite_column_references(stored.text, old_name, new_name);
   });
+  for (TriggerDefinition& trigger : definition_.triggers) {
+    std::string& text = trigger.condition.text;
+    if (!text.empty()) text = rewrite_column_references(text, old_name, new_name, true);
+  }
 }
 
 void DefinitionEditor::check_new_column_name(std::string_view name) const {

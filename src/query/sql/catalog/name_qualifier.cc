@@ -133,7 +133,7 @@ std::string replace_literal_texts(std::string_view constant, const LiteralTexts&
 }
 
 // How many timestamptz literals of `expression` are among `replacements`.
-size_t count_replaceable_literals(StoredExpression expression, const Table& table, const Column* column,
+size_t count_replaceable_literals(StoredExpression expression, const Table& table, ExpressionUse use,
                                   const LiteralTexts& replacements) {
   size_t count = 0;
   expression.timestamp_literals.clear();
@@ -141,13 +141,13 @@ size_t count_replaceable_literals(StoredExpression expression, const Table& tabl
     count += replacements.count(text);
     return int64_t{0};
   };
-  rebind_expression(table, {ExpressionUse::kConversion, column}, {count_literal}, expression);
+  rebind_expression(table, use, {count_literal}, expression);
   return count;
 }
 
 }  // namespace
 
-void add_literal_offsets(StoredExpression& expression, const Table& table, const Column* column) {
+void add_literal_offsets(StoredExpression& expression, const Table& table, ExpressionUse use) {
   LiteralTexts replacements;
   for (const TimestampLiteral& literal : std::vector(expression.timestamp_literals)) {
     const std::string text = format_value(TypeId::kTimestampTz, Value::make_integer(literal.value), {});
@@ -158,7 +158,7 @@ void add_literal_offsets(StoredExpression& expression, const Table& table, const
   if (replacements.empty()) return;
   const std::string query = std::string(kExpressionQueryPrefix) + expression.text;
   NameReplacer replacer(query);
-  size_t remaining_count = count_replaceable_literals(expression, table, column, replacements);
+  size_t remaining_count = count_replaceable_literals(expression, table, use, replacements);
   // An equal constant may have another type, so only binding tells which ones to replace.
   visit_nodes(ParseTree(query).get_root().base, [&](const Node& node) {
     if (node.node_case != PG_QUERY__NODE__NODE_A_CONST ||
@@ -171,7 +171,7 @@ void add_literal_offsets(StoredExpression& expression, const Table& table, const
       trial_replacer.replace_name(node.a_const->location, quote_string_constant(constant));
       StoredExpression trial = expression;
       trial.text = trial_replacer.build_text().substr(kExpressionQueryPrefix.size());
-      const size_t count = count_replaceable_literals(trial, table, column, replacements);
+      const size_t count = count_replaceable_literals(trial, table, use, replacements);
       if (count == remaining_count) return;
       remaining_count = count;
       replacer = std::move(trial_replacer);

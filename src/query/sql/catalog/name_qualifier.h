@@ -3,6 +3,7 @@
 // Rewrites stored SQL text, whose names and literals have the meanings of its creation, for a reader with
 // another search path and time zone. Functions throw SqlError.
 
+#include "query/sql/binder/stored_expression.h"
 #include "query/sql/catalog/object_store.h"
 #include "query/sql/routine/function_statements.h"
 
@@ -10,8 +11,9 @@ namespace redoguard::sql {
 
 // The rewritten expression can still be bound without the catalog.
 void qualify_expression(StoredExpression& expression, const SearchPath& path);
-// Writes each timestamptz literal with an offset. `column` is the one to which the expression is assigned.
-void add_literal_offsets(StoredExpression& expression, const Table& table, const Column* column = nullptr);
+// Writes each timestamptz literal with an offset.
+void add_literal_offsets(StoredExpression& expression, const Table& table,
+                         ExpressionUse use = {ExpressionUse::kConversion});
 // The same for a new query, in the zone of `context`. `infer_types` returns the parameter types of a query.
 [[nodiscard]] std::string add_query_literal_offsets(
     const std::string& query, const ExecutionContext& context,

@@ -18,7 +18,7 @@ class ObjectRemoval {
   void drop_objects(std::span<const ObjectName> names) {
     for (const ObjectName& name : names) add_name(name);
     const std::vector<CatalogObject> objects = list_objects(store_);
-    // Only a schema, a type or a sequence can have dependents that its own row does not name.
+    // Only a schema, a type, a function or a sequence can have dependents that its own row does not name.
     const bool reads_all_tables = std::ranges::any_of(names, [this](const ObjectName& name) {
       if (name.kind != ObjectKind::kTable) return name.kind != ObjectKind::kIndex;
       const TableDefinition definition = statement_.catalog.get_table(name).definition;
@@ -109,8 +109,7 @@ class ObjectRemoval {
     const auto dropped =
         std::ranges::find_if(dependencies, [this](const ObjectName& name) { return is_dropped(name); });
     if (dropped == dependencies.end() || !add_name(object.name)) return false;
-    if (kind != ObjectKind::kTrigger || dropped->kind != ObjectKind::kTable)
-      require_cascade(get_kind_name(kind), object.name.name.name, *dropped);
+    require_cascade(get_kind_name(kind), object.name.name.name, *dropped);
     return true;
   }
 
@@ -146,6 +145,9 @@ class ObjectRemoval {
                   [&](const CheckDefinition& check) { return has_dependency(check.condition); });
     std::erase_if(definition.indexes, [&](const IndexDefinition& index) {
       return has_dependency(index.condition) || std::ranges::any_of(index.expressions, has_dependency);
+    });
+    std::erase_if(definition.triggers, [&](const TriggerDefinition& trigger) {
+      return depends({{ObjectKind::kFunction, trigger.function}}) || has_dependency(trigger.condition);
     });
     std::erase_if(definition.foreign_keys, [&](const ForeignKey& key) {
       return depends({{ObjectKind::kTable, {"", key.parent_table}}});

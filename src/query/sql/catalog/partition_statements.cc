@@ -143,6 +143,7 @@ void attach_table(SchemaStatement& statement, const TableDefinition& parent, con
   if (table.partition_key) throw_unsupported("a partitioned table as a partition");
   if (!table.referencing_tables.empty())
     throw_unsupported("ATTACH PARTITION of a table that a foreign key references");
+  if (!table.triggers.empty()) throw_unsupported("ATTACH PARTITION of a table with a trigger");
   TableChange change = attach_definition(table, parent, statement);
   check_new_partition_bounds(statement, change.definition);
   const PartitionLink& link = *change.definition.partition;

@@ -242,7 +242,7 @@ void add_classes(SystemRowWriter& writer) {
     add_class(table.oid, {table.schema, table.get_local_name()}, "r", kHeapMethodOid, table.columns.size());
     writer.set_cells({{"relhasindex", !table.all_indexes.empty()},
                       {"relchecks", table.checks.size()},
-                      {"relhastriggers", table.has_references()},
+                      {"relhastriggers", table.has_references() || !table.triggers.empty()},
                       {"relreplident", "d"}});
     set_class_partition_cells(writer, table, nullptr);
     for (const SystemIndex& index : table.all_indexes) {
@@ -409,7 +409,8 @@ void add_table_summaries(SystemRowWriter& writer) {
     writer.add_row({{"schemaname", table.schema},
                     {"tablename", table.get_local_name()},
                     {"tableowner", describe_access(writer.execution, make_securable(table)).owner_name},
-                    {"hasindexes", !table.all_indexes.empty()}});
+                    {"hasindexes", !table.all_indexes.empty()},
+                    {"hastriggers", table.has_references() || !table.triggers.empty()}});
   }
 }
 
@@ -576,10 +577,6 @@ constexpr auto kRelations = std::to_array<SystemRelation>({
     {"pg_statistic_ext",
      "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxstattarget:int4 stxkeys:int2vector "
      "stxkind:_char stxexprs:text"},
-    {"pg_trigger",
-     "oid:oid tgrelid:oid tgparentid:oid tgname:name tgfoid:oid tgtype:int2 tgenabled:char tgisinternal:bool "
-     "tgconstrrelid:oid tgconstrindid:oid tgconstraint:oid tgdeferrable:bool tginitdeferred:bool "
-     "tgnargs:int2 tgattr:int2vector tgargs:bytea tgqual:text tgoldtable:name tgnewtable:name"},
 });
 
 }  // namespace

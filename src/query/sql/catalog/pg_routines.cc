@@ -14,6 +14,7 @@ constexpr int64_t kSqlLanguageOid = 14;
 constexpr int64_t kPlpgsqlLanguageOid = 13'577;
 constexpr int64_t kRecordTypeOid = 2249;
 constexpr int64_t kVoidTypeOid = 2278;
+constexpr int64_t kTriggerTypeOid = 2279;
 
 struct Overload {
   const NamedObject* object = nullptr;
@@ -90,6 +91,7 @@ const SystemTable* find_result_table(SystemSchema& schema, const Overload& overl
 
 std::string format_function_result(SystemExecution& execution, const Overload& overload) {
   const FunctionRecord& record = overload.record;
+  if (record.is_trigger) return "trigger";
   if (returns_table(record)) {
     std::vector<std::string> columns;
     columns.reserve(record.results.size());
@@ -160,7 +162,8 @@ void add_stored_functions(SystemRowWriter& writer) {
   for (const NamedObject& object : schema.get_named_objects()) {
     if (object.name.kind != ObjectKind::kFunction) continue;
     for (const FunctionRecord& record : decode_overloads(object)) {
-      const int64_t result_oid = record.results.empty() ? kVoidTypeOid
+      const int64_t result_oid = record.is_trigger        ? kTriggerTypeOid
+                                 : record.results.empty() ? kVoidTypeOid
                                  : record.results.size() > 1
                                      ? kRecordTypeOid
                                      : get_parameter_type_oid(schema, record.results[0]);

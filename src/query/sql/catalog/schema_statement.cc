@@ -4,6 +4,7 @@
 
 #include "query/sql/access/access_statements.h"
 #include "query/sql/catalog/partition_statements.h"
+#include "query/sql/catalog/trigger_statements.h"
 #include "query/sql/routine/function_statements.h"
 
 namespace redoguard::sql {
@@ -68,6 +69,7 @@ uint64_t run_rename(SchemaStatement& statement, const PgQuery__RenameStmt& node)
 
 void run_drop(SchemaStatement& statement, const PgQuery__DropStmt& node) {
   if (node.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION) return drop_functions(statement, node);
+  if (node.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER) return drop_trigger(statement, node);
   std::vector<ObjectName> names;
   for (const Node* item : NodeList(node.objects, node.n_objects)) {
     add_current_cost(WorkMeter::kUnitCost);
@@ -180,8 +182,8 @@ uint64_t execute_schema_statement(TreeStore& store, std::string_view text, Execu
     case PG_QUERY__NODE__NODE_CREATE_STMT:
       create_table(statement, *node.create_stmt);
       break;
-    case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
-      truncate_tables(statement, *node.truncate_stmt);
+    case PG_QUERY__NODE__NODE_CREATE_TRIG_STMT:
+      create_trigger(statement, *node.create_trig_stmt);
       break;
     case PG_QUERY__NODE__NODE_DROP_STMT:
       run_drop(statement, *node.drop_stmt);

@@ -8,6 +8,7 @@
 namespace redoguard::sql {
 
 // Returns the identifier of the pending change that it leaves, or 0; see ExecutionContext::pending_change_id.
+// For TRUNCATE see execute_truncation.
 uint64_t execute_schema_statement(TreeStore& store, std::string_view text, ExecutionContext& context);
 // Applies a call of setval.
 void assign_sequence(TreeStore& store, const SequenceAssignment& assignment, ExecutionContext& context);
@@ -35,14 +36,17 @@ struct SchemaStatement {
 
 // In table_statements.cc.
 void create_table(SchemaStatement& statement, const PgQuery__CreateStmt& node);
-// For ALTER TABLE and CREATE INDEX. The result is that of execute_schema_statement.
+// For ALTER TABLE, CREATE INDEX and CREATE TRIGGER. The result is that of execute_schema_statement.
 uint64_t alter_table(SchemaStatement& statement, const ObjectName& relation);
 // Verifies or rewrites the rows, and stores the new definition, with the same result.
 uint64_t apply_table_change(SchemaStatement& statement, const TableRecord& old_record, TableChange change);
 // For a change that no row can violate. Throws 55P03 if the table has a pending change.
 void edit_table(TreeStore& store, const TableRecord& old_record,
                 absl::FunctionRef<void(TableDefinition&)> edit_definition);
-void truncate_tables(SchemaStatement& statement, const PgQuery__TruncateStmt& node);
+// Their catalog keys: first the named tables with their partitions, then those that CASCADE adds.
+[[nodiscard]] std::vector<std::string> list_truncated_tables(SchemaStatement& statement,
+                                                             const PgQuery__TruncateStmt& node);
+void truncate_tables(SchemaStatement& statement, std::span<const std::string> names, bool restarts_sequences);
 
 // In object_statements.cc.
 void create_schema(SchemaStatement& statement, const PgQuery__CreateSchemaStmt& node);

@@ -8,6 +8,7 @@
 #include "query/sql/access/access_catalog.h"
 #include "query/sql/catalog/pg_objects.h"
 #include "query/sql/catalog/pg_routines.h"
+#include "query/sql/catalog/pg_triggers.h"
 #include "query/sql/catalog/system_partitions.h"
 #include "query/sql/catalog/system_relation.h"
 #include "query/sql/catalog/system_sizes.h"
@@ -377,7 +378,6 @@ constexpr auto kFunctions = std::to_array<SystemFunction>({
     {"pg_get_partkeydef", get_partition_key_definition, kText, {kOid}, 0, true},
     {"pg_get_serial_sequence", get_serial_sequence, kText, {kText, kText}, 0, true},
     {"pg_get_statisticsobjdef_columns", return_null, kText, {kOid}},
-    {"pg_get_triggerdef", return_null, kText, {kOid, kBoolean}, 1},
     {"pg_options_to_table", return_first_argument, kTextArray, {kTextArray}},
     {"pg_get_userbyid", get_role_name, kName, {kOid}, 0, true},
     {"pg_has_role", has_role_membership, kBoolean, {kText, kText, kText}, 1, true},
@@ -415,7 +415,8 @@ constexpr auto kFunctions = std::to_array<SystemFunction>({
 const SystemFunction* find_system_function(std::string_view name, size_t argument_count) {
   const SystemFunction* function = nullptr;
   for (const std::span<const SystemFunction> functions :
-       {std::span<const SystemFunction>(kFunctions), get_object_functions(), get_routine_functions()}) {
+       {std::span<const SystemFunction>(kFunctions), get_object_functions(), get_routine_functions(),
+        get_trigger_functions()}) {
     if (const auto found = std::ranges::find(functions, name, &SystemFunction::name);
         found != functions.end())
       function = &*found;

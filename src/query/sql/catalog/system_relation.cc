@@ -7,6 +7,7 @@
 #include "common/base/check.h"
 #include "query/sql/catalog/pg_objects.h"
 #include "query/sql/catalog/pg_routines.h"
+#include "query/sql/catalog/pg_triggers.h"
 #include "query/sql/types/array.h"
 #include "query/sql/types/value_codec.h"
 
@@ -27,7 +28,8 @@ std::span<const SystemRelation> get_pg_catalog_relations() {
   static const std::vector<SystemRelation> relations = [] {
     std::vector<SystemRelation> all_relations;
     for (const std::span<const SystemRelation> part :
-         {get_table_relations(), get_object_relations(), get_routine_relations(), get_empty_relations()})
+         {get_table_relations(), get_object_relations(), get_routine_relations(), get_trigger_relations(),
+          get_empty_relations()})
       all_relations.insert(all_relations.end(), part.begin(), part.end());
     return all_relations;
   }();

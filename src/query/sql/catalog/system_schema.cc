@@ -55,6 +55,9 @@ void discard_expressions(Table& table) {
     std::swap(expression, replacement);
   };
   for (CheckConstraint& check : table.checks) replace_expression(check.condition, {});
+  for (Trigger& trigger : table.triggers) {
+    if (trigger.bound_condition) replace_expression(*trigger.bound_condition, {});
+  }
   for (Column& column : table.columns) {
     const Expression* operand = &column.default_value;
     while (!operand->arguments.empty())
@@ -97,7 +100,7 @@ void add_domain_literal_offsets(CatalogObject& object) {
   auto domain = decode_record<DomainDefinition>(object.definition);
   const Table table =
       make_domain_table({get_column_type_by_oid(domain.base_type_oid), domain.base_type_modifier});
-  add_literal_offsets(domain.default_value, table, table.columns.data());
+  add_literal_offsets(domain.default_value, table, {ExpressionUse::kConversion, table.columns.data()});
   for (CheckDefinition& check : domain.checks) add_literal_offsets(check.condition, table);
   object.definition = encode_record(domain);
 }
@@ -188,17 +191,21 @@ SystemObject SystemSchema::find_object(int64_t oid) {
 
 void SystemSchema::add_table(TableRecord record) {
   std::optional<Table> columns;
-  const auto rewrite_expression = [&](StoredExpression& expression, std::optional<size_t> column_index = {}) {
+  const auto rewrite_expression = [&](StoredExpression& expression, std::optional<size_t> column_index = {},
+                                      ExpressionUse::Kind kind = ExpressionUse::kConversion) {
     if (!expression.used_objects.empty()) qualify_expression(expression, get_path_());
     if (expression.timestamp_literals.empty()) return;
     if (!columns) columns = build_columns(record.definition);
-    add_literal_offsets(expression, *columns, column_index ? &columns->columns[*column_index] : nullptr);
+    add_literal_offsets(expression, *columns,
+                        {kind, column_index ? &columns->columns[*column_index] : nullptr});
   };
   for (size_t index = 0; index < record.definition.columns.size(); ++index) {
     rewrite_expression(record.definition.columns[index].default_value, index);
     rewrite_expression(record.definition.columns[index].generation, index);
   }
   record.definition.visit_row_expressions(rewrite_expression);
+  for (TriggerDefinition& trigger : record.definition.triggers)
+    rewrite_expression(trigger.condition, {}, ExpressionUse::kTriggerCondition);
   SystemTable& table = tables_.emplace_back(SystemTable{build_table(record.definition, record.tree)});
   table.comment = record.definition.comment;
   std::ranges::transform(record.definition.columns, std::back_inserter(table.column_descriptions),

@@ -114,7 +114,14 @@ Table compute_table(const TableDefinition& definition, const TreeId& tree) {
     table.checks.push_back({check.name, add_expression(table, check.condition, {}), check.condition.text,
                             check.is_valid, check.is_pending});
   }
-  table.has_row_expressions = !table.checks.empty() || !table.generated_columns.empty() ||
+  for (const TriggerDefinition& stored : definition.triggers) {
+    Trigger& trigger = table.triggers.emplace_back(Trigger{stored});
+    table.memory_size += sizeof(Trigger) + encode_record(stored).size();
+    if (!stored.condition.text.empty())
+      trigger.bound_condition = add_expression(table, stored.condition, {ExpressionUse::kTriggerCondition});
+  }
+  table.has_row_expressions = !table.checks.empty() || !table.triggers.empty() ||
+                              !table.generated_columns.empty() ||
                               !std::ranges::all_of(table.indexes, &Index::is_plain);
   std::ranges::stable_sort(table.checks, {}, [](const CheckConstraint& check) {
     return std::pair<bool, std::string_view>(check.domain.empty(), check.name);
@@ -192,6 +199,7 @@ void TableDefinition::visit_used_objects(absl::FunctionRef<void(CatalogObject&)>
     visit_expression(column.default_value);
   }
   visit_row_expressions(visit_expression);
+  for (TriggerDefinition& trigger : triggers) visit_expression(trigger.condition);
 }
 
 Table build_columns(const TableDefinition& definition) {
@@ -231,6 +239,8 @@ void check_table_memory(const TableDefinition& definition) {
     measure_stored(definition.columns[index].generation, {ExpressionUse::kGeneration, &table.columns[index]});
   }
   for (const CheckDefinition& check : definition.checks) measure_stored(check.condition, {});
+  for (const TriggerDefinition& trigger : definition.triggers)
+    measure_stored(trigger.condition, {ExpressionUse::kTriggerCondition});
   for (const IndexDefinition& index : definition.indexes) {
     for (const StoredExpression& stored : index.expressions)
       measure_stored(stored, {ExpressionUse::kIndexColumn});

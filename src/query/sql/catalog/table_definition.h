@@ -57,7 +57,7 @@ struct TableDefinition {
   [[nodiscard]] std::vector<std::string> list_index_names() const;
   [[nodiscard]] std::vector<std::string> list_owned_sequences() const;
   [[nodiscard]] std::vector<size_t> list_referenced_columns() const;  // See Table.
-  // The expressions that can name its columns.
+  // The expressions that can name its columns, except for the conditions of triggers.
   void visit_row_expressions(absl::FunctionRef<void(StoredExpression&)> visit_expression);
   void visit_used_objects(absl::FunctionRef<void(CatalogObject&)> visit_object);
 
@@ -73,6 +73,7 @@ struct TableDefinition {
   std::optional<std::string> comment;
   std::optional<PartitionKey> partition_key;
   std::optional<PartitionLink> partition;
+  std::vector<TriggerDefinition> triggers;  // Ordered by name.
 };
 
 // A table with only the name and the columns of `definition`, which is enough to bind its expressions.

@@ -290,9 +290,16 @@ void edit_table(TreeStore& store, const TableRecord& old_record,
   replace_table_record(store, &old_record, std::move(record));
 }
 
-void truncate_tables(SchemaStatement& statement, const PgQuery__TruncateStmt& node) {
+std::vector<std::string> list_truncated_tables(SchemaStatement& statement,
+                                               const PgQuery__TruncateStmt& node) {
   TreeStore& store = statement.store;
-  std::set<std::string> names;
+  std::vector<std::string> names;
+  std::set<std::string> listed_names;
+  const auto add_name = [&](const std::string& name) {
+    const bool is_new = listed_names.insert(name).second;
+    if (is_new) names.push_back(name);
+    return is_new;
+  };
   for (const Node* item : NodeList(node.relations, node.n_relations)) {
     add_current_cost(WorkMeter::kUnitCost);
     const std::optional<ObjectName> relation = statement.find_relation(*item->range_var, false);
@@ -300,28 +307,32 @@ void truncate_tables(SchemaStatement& statement, const PgQuery__TruncateStmt& no
     const TableDefinition definition = statement.catalog.get_table(*relation).definition;
     if (item->range_var->inh == 0 && definition.partition_key)
       throw_error(sqlstate::kWrongObjectType, "cannot truncate only a partitioned table");
-    for (std::string& partition : list_partition_names(store, definition)) names.insert(std::move(partition));
-    names.insert(relation->name.get_key());
+    add_name(relation->name.get_key());
+    std::ranges::for_each(list_partition_names(store, definition), add_name);
   }
-  for (std::vector<std::string> remaining(names.begin(), names.end()); !remaining.empty();) {
-    const std::optional<TableRecord> record = find_table_record(store, remaining.back());
-    remaining.pop_back();
+  for (size_t index = 0; index < names.size();) {
+    const std::optional<TableRecord> record = find_table_record(store, names[index++]);
     if (!record) continue;
-    for (const std::string& partition : list_partition_names(store, record->definition)) {
-      if (names.insert(partition).second) remaining.push_back(partition);
-    }
+    std::ranges::for_each(list_partition_names(store, record->definition), add_name);
     for (const std::string& child : list_referencing_tables(store, record->definition)) {
-      if (!names.insert(child).second) continue;
-      if (node.behavior != PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE) {
-        throw SqlError(sqlstate::kFeatureNotSupported,
-                       "cannot truncate a table referenced in a foreign key constraint",
-                       fmt::format(R"(Table "{}" references "{}".)", child, record->definition.name));
-      }
-      remaining.push_back(child);
+      if (!add_name(child) || node.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE) continue;
+      throw SqlError(sqlstate::kFeatureNotSupported,
+                     "cannot truncate a table referenced in a foreign key constraint",
+                     fmt::format(R"(Table "{}" references "{}".)", child, record->definition.name));
     }
+  }
+  return names;
+}
+
+void truncate_tables(SchemaStatement& statement, std::span<const std::string> names,
+                     bool restarts_sequences) {
+  TreeStore& store = statement.store;
+  for (const std::string& table_name : names) {
+    const std::optional<TableRecord> record = find_table_record(store, table_name);
+    if (!record) continue;
     // This aborts a pending change.
     store_empty_table(store, &*record, record->definition);
-    if (node.restart_seqs == 0) continue;
+    if (!restarts_sequences) continue;
     for (const std::string& name : record->definition.list_owned_sequences()) {
       CatalogObject sequence =
           *statement.find_object(ObjectKind::kSequence, {record->definition.schema, name});

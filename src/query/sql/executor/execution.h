@@ -19,6 +19,7 @@
 namespace redoguard::sql {
 
 class QueryState;
+struct TriggerQueue;
 
 // What the current row of one level of nesting owns, in a plan without is_simple.
 struct RowFrame {
@@ -52,6 +53,7 @@ struct ExecutionBuffers {
   Bytes new_key;
   Bytes new_value;
   ReferenceQueue references;
+  std::unique_ptr<TriggerQueue> triggers;      // Only during a statement that has used it.
   std::unique_ptr<PlanCache> reference_plans;  // These two are for ReferenceEnforcer.
   // They own the tables to which events and a RowLockObserver point.
   std::set<PlanPointer> used_reference_plans;
@@ -118,7 +120,9 @@ class Execution : public WorkMeter {
   const Execution* caller = nullptr;  // For a statement of a routine: the one that has called it.
   RoleId role_id = context.role_id;   // Inside a function with SECURITY DEFINER, its owner.
   bool is_in_trial = false;           // Its writes and notices will be discarded.
-  QueryState* query = nullptr;        // These two are nullptr in a simple plan.
+  bool is_firing_trigger = false;
+  bool has_finished_writes = false;  // It only fires the AFTER triggers of its plan.
+  QueryState* query = nullptr;       // These two are nullptr in a simple plan.
   RowFrame* frame = nullptr;
   Arena* row_arena = &buffers.row_arena;        // That of `frame`, while there is one.
   std::optional<ByteSpan> precomputed_key;      // From encode_first_key.

@@ -7,6 +7,7 @@
 #include "query/sql/catalog/schema_statement.h"
 #include "query/sql/executor/query_state.h"
 #include "query/sql/executor/reference_enforcer.h"
+#include "query/sql/executor/trigger_executor.h"
 #include "query/sql/functions/constant_folding.h"
 #include "query/sql/table/index_entry.h"
 #include "query/sql/table/row_codec.h"
@@ -265,44 +266,63 @@ void append_index_addresses(ByteSpan block, std::vector<RowAddress>& addresses) 
 Executor::Executor() : buffers_(std::make_unique<ExecutionBuffers>()) {}
 Executor::~Executor() = default;
 
-uint64_t Executor::execute_plan(const Plan& plan, ByteSpan parameters, const RunContext& run,
-                                ExecutionContext& context, RowSink& sink) {
-  if (!buffers_->references.is_empty()) buffers_->references.take_events();  // Of a failed statement.
-  const uint64_t row_count = run_authorized(
-      plan, context.role_id, run, [&] { return run_statement(plan, parameters, run, context, sink); });
-  return finish_statement(plan, run, context, row_count);
+void Executor::Invocation::apply_to(Execution& execution) const {
+  execution.role_id = role_id;
+  execution.caller = caller;
+  execution.is_in_trial = caller != nullptr && caller->is_in_trial;
 }
 
-uint64_t Executor::finish_statement(const Plan& plan, const RunContext& run, ExecutionContext& context,
-                                    uint64_t row_count) {
-  if (!buffers_->references.is_empty())
-    enforce_references(run, context, [&plan](ReferenceEnforcer& enforcer) { enforcer.process_events(plan); });
+template <typename RunPlan>
+uint64_t Executor::complete_statement(const Plan& plan, const RunContext& run, ExecutionContext& context,
+                                      Invocation invocation, const RunPlan& run_plan) {
+  if (!buffers_->references.is_empty()) buffers_->references.take_events();  // Of a failed statement.
+  const absl::Cleanup release_triggers = [this] { buffers_->triggers.reset(); };
+  const uint64_t row_count = run_plan();
+  if (!buffers_->references.is_empty()) {
+    enforce_references(run, context, invocation,
+                       [&plan](ReferenceEnforcer& enforcer) { enforcer.process_events(plan); });
+  }
+  if (buffers_->triggers != nullptr) {
+    Execution execution(plan, *buffers_, context, &run);
+    invocation.apply_to(execution);
+    fire_queued_triggers(execution);
+  }
   if (!buffers_->used_partitions.empty()) buffers_->used_partitions.clear();
   return row_count;
 }
 
+uint64_t Executor::execute_plan(const Plan& plan, ByteSpan parameters, const RunContext& run,
+                                ExecutionContext& context, RowSink& sink) {
+  const Invocation invocation{context.role_id};
+  return complete_statement(plan, run, context, invocation, [&] {
+    return run_authorized(plan, context.role_id, run,
+                          [&] { return run_statement(plan, parameters, run, context, invocation, sink); });
+  });
+}
+
 void Executor::run_deferred_checks(const RunContext& run, ExecutionContext& context) {
-  enforce_references(run, context, [&context](ReferenceEnforcer& enforcer) {
+  enforce_references(run, context, {context.role_id}, [&context](ReferenceEnforcer& enforcer) {
     for (const DeferredCheck& check : std::exchange(*context.deferred_checks, {}))
       enforcer.run_deferred_check(check);
   });
 }
 
-void Executor::enforce_references(const RunContext& run, ExecutionContext& context,
+void Executor::enforce_references(const RunContext& run, ExecutionContext& context, Invocation invocation,
                                   absl::FunctionRef<void(ReferenceEnforcer&)> use_enforcer) {
   struct : RowSink {
     void write_row(std::span<const Value> /*values*/) override {}
   } sink;
   const auto run_generated_statement = [&](const Plan& plan, ByteSpan parameters) {
-    return run_statement(plan, parameters, run, context, sink);
+    return run_statement(plan, parameters, run, context, invocation, sink);
   };
   ReferenceEnforcer enforcer(*buffers_, run, context, run_generated_statement);
   use_enforcer(enforcer);
 }
 
 uint64_t Executor::run_statement(const Plan& plan, ByteSpan parameters, const RunContext& run,
-                                 ExecutionContext& context, RowSink& sink) {
+                                 ExecutionContext& context, Invocation invocation, RowSink& sink) {
   Execution execution(plan, *buffers_, context, &run);
+  invocation.apply_to(execution);
   load_slots(execution, parameters);
   if (plan.assigns_sequences) return execute_with_sequence_assignments(execution, sink);
   return plan.is_simple ? execute_operation(execution, parameters, sink)
@@ -312,19 +332,18 @@ uint64_t Executor::run_statement(const Plan& plan, ByteSpan parameters, const Ru
 uint64_t Executor::execute_nested_plan(const Execution& caller, RoleId role_id, const Plan& plan,
                                        std::span<const Value> parameters, const RunContext& run,
                                        ExecutionContext& context, RowSink& sink) {
-  if (!buffers_->references.is_empty()) buffers_->references.take_events();
+  const Invocation invocation{role_id, &caller};
   const auto run_nested_statement = [&] {
     Execution execution(plan, *buffers_, context, &run);
-    execution.caller = &caller;
-    execution.role_id = role_id;
-    execution.is_in_trial = caller.is_in_trial;
+    invocation.apply_to(execution);
     buffers_->slots.assign(parameters.begin(), parameters.end());
     buffers_->slots.resize(parameters.size() + plan.body->invariants.size());
     load_invariants(execution);
     return plan.is_simple ? execute_operation(execution, {}, sink)
                           : execute_compound_statement(execution, {}, sink);
   };
-  return finish_statement(plan, run, context, run_authorized(plan, role_id, run, run_nested_statement));
+  return complete_statement(plan, run, context, invocation,
+                            [&] { return run_authorized(plan, role_id, run, run_nested_statement); });
 }
 
 BlockKind Executor::precompute_block(const Plan& plan, ByteSpan parameters, ExecutionContext context,
@@ -348,7 +367,6 @@ BlockKind Executor::precompute_block(const Plan& plan, ByteSpan parameters, Exec
 uint64_t Executor::execute_precomputed(const Plan& plan, ByteSpan block, const LeafHint& leaf_hint,
                                        const RunContext& run, ExecutionContext& context, RowSink& sink,
                                        std::span<const RowAddress> index_addresses) {
-  if (!buffers_->references.is_empty()) buffers_->references.take_events();
   if (context.role_id != kAdministratorRoleId && !plan.access->is_known_to_allow(context.role_id))
     authorize_plan(*plan.access, plan.catalog_version_id, context.role_id, run);
   const auto run_block = [&] {
@@ -365,7 +383,7 @@ uint64_t Executor::execute_precomputed(const Plan& plan, ByteSpan block, const L
     execution.precomputed_key = take_byte_string(block);
     return execute_operation(execution, {}, sink);
   };
-  return finish_statement(plan, run, context, run_block());
+  return complete_statement(plan, run, context, {context.role_id}, run_block);
 }
 
 }  // namespace redoguard::sql

@@ -71,13 +71,22 @@ class Executor {
                                ExecutionContext& context, RowSink& sink);
 
  private:
+  // What a statement, its referential actions and its AFTER triggers inherit.
+  struct Invocation {
+    void apply_to(Execution& execution) const;
+
+    RoleId role_id;
+    const Execution* caller = nullptr;
+  };
+
   uint64_t run_statement(const Plan& plan, ByteSpan parameters, const RunContext& run,
-                         ExecutionContext& context, RowSink& sink);
-  void enforce_references(const RunContext& run, ExecutionContext& context,
+                         ExecutionContext& context, Invocation invocation, RowSink& sink);
+  void enforce_references(const RunContext& run, ExecutionContext& context, Invocation invocation,
                           absl::FunctionRef<void(ReferenceEnforcer&)> use_enforcer);
-  // Processes the events that `plan` has left, and returns `row_count`.
-  uint64_t finish_statement(const Plan& plan, const RunContext& run, ExecutionContext& context,
-                            uint64_t row_count);
+  // Calls `run_plan`, processes the events that it has left, and returns its row count.
+  template <typename RunPlan>
+  uint64_t complete_statement(const Plan& plan, const RunContext& run, ExecutionContext& context,
+                              Invocation invocation, const RunPlan& run_plan);
 
   std::unique_ptr<ExecutionBuffers> buffers_;
 };

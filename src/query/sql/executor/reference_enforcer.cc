@@ -54,6 +54,7 @@ const Table* ReferenceEnforcer::find_table(const std::string& name) {
 }
 
 void ReferenceEnforcer::process_events(const Plan& statement_plan) {
+  search_path_prefix_ = statement_plan.body->search_path_prefix;
   is_copy_ = statement_plan.kind == StatementKind::kCopyFrom;
   while (!buffers_.references.is_empty()) {
     for (const ReferenceEvent& event : buffers_.references.take_events()) {
@@ -177,8 +178,8 @@ uint64_t ReferenceEnforcer::run_on_children(const Reference& reference, std::str
   const std::vector<std::string> conditions =
       list_equations(reference, [](size_t position) { return fmt::format("${}", position + 1); });
   const PlanPointer plan = buffers_.reference_plans->get_plan(
-      fmt::format("{} WHERE {} {}", command, fmt::join(conditions, " AND "), suffix), declared_types, run_);
-  if (plan->random_call_count > 0) throw_unsupported("SET DEFAULT with a random default");
+      fmt::format("{}{} WHERE {} {}", search_path_prefix_, command, fmt::join(conditions, " AND "), suffix),
+      declared_types, run_);
   buffers_.used_reference_plans.insert(plan);
   Bytes parameters;
   for (size_t index = 0; index < values.size(); ++index) {

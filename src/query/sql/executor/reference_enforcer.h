@@ -43,6 +43,7 @@ class ReferenceEnforcer {
   const RunContext& run_;
   ExecutionContext& context_;
   StatementRunner run_statement_;
+  std::string_view search_path_prefix_;
   bool is_copy_ = false;
   std::vector<std::shared_ptr<const Table>> tables_;
 };

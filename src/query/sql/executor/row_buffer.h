@@ -11,6 +11,11 @@ namespace redoguard::sql {
 // Replaces a reference by its stored bytes, which then belong to no table. They stay compressed.
 [[nodiscard]] Value detach_value(Value value, Arena& arena);
 
+// The result is not lazy, so it needs no loader.
+[[nodiscard]] inline Value load_value_bytes(Value value) {
+  return value.get_size() == 0 ? value : Value::make_bytes(value.get_bytes());
+}
+
 // A statement that writes detaches the value, because it may free the referenced bytes. Any other keeps the
 // reference, and loads nothing.
 void append_row_value(Execution& execution, Value value, Bytes& row);

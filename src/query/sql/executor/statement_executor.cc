@@ -2,6 +2,7 @@
 
 #include "query/sql/catalog/schema_statement.h"
 #include "query/sql/executor/operators.h"
+#include "query/sql/executor/trigger_executor.h"
 #include "query/sql/routine/routine_frame.h"
 
 namespace redoguard::sql {
@@ -71,8 +72,9 @@ uint64_t execute_operation(Execution& execution, ByteSpan copy_batch, RowSink& s
   if (const auto* query = std::get_if<QueryPlan>(&operation)) return execute_query(execution, *query, sink);
   if (const auto* insert = std::get_if<InsertPlan>(&operation))
     return execute_insert(execution, *insert, copy_batch, sink);
-  return execute_schema_statement(execution.buffers.store, std::get<SchemaPlan>(operation).text,
-                                  execution.context);
+  const std::string& text = std::get<SchemaPlan>(operation).text;
+  if (execution.plan.kind == StatementKind::kTruncate) return execute_truncation(execution, text);
+  return execute_schema_statement(execution.buffers.store, text, execution.context);
 }
 
 uint64_t execute_compound_statement(Execution& execution, ByteSpan copy_batch, RowSink& sink) {

@@ -3,6 +3,7 @@
 #include "query/sql/catalog/partition_store.h"
 #include "query/sql/executor/operators.h"
 #include "query/sql/executor/partition_scan.h"
+#include "query/sql/executor/trigger_executor.h"
 #include "query/sql/planner/row_update.h"
 #include "query/sql/table/index_entry.h"
 #include "query/sql/table/partition_bounds.h"
@@ -127,6 +128,10 @@ class RowWriter {
       load_row(key, stored_value);
       buffers_.references.record_change(table_, nullptr, row_);
     }
+    if (!target_.triggers.empty()) {
+      load_row(key, stored_value);
+      queue_after_row_triggers(execution_, target_, nullptr, row_);
+    }
     finish_row(key, stored_value);
   }
 
@@ -145,12 +150,15 @@ class RowWriter {
     return count;
   }
 
-  // Changes the loaded row, which has the key `key`. Returns its new key.
+  // Changes the loaded row, which has the key `key`. Returns its new key, or none if the row was moved or
+  // skipped.
   ByteSpan update_row(const RowUpdate& update, ByteSpan key) {
     Value* new_row = buffers_.new_row.data();
     std::copy_n(row_, table_.columns.size(), new_row);
     for (const auto& [index, value] : update.assignments)
       new_row[index] = execution_.evaluate_expression(value);
+    const bool has_triggers = !target_.triggers.empty();
+    if (has_triggers && !fire_before_triggers(key, new_row)) return {};
     if (!table_.generated_columns.empty())
       compute_generated_columns(table_, new_row, execution_.context, buffers_.row_arena);
     if (update.assigns_partition_key && !is_row_in_partition(buffers_.store, table_, new_row)) {
@@ -159,9 +167,12 @@ class RowWriter {
       return {};
     }
     for (const auto& [index, value] : update.assignments) check_not_null(table_, new_row, index);
+    for (size_t index = 0; has_triggers && index < table_.columns.size(); ++index)
+      check_not_null(table_, new_row, index);
     for (const size_t index : update.check_indexes)
       check_constraint(execution_, table_, new_row, table_.checks[index]);
     if (update.affects_references) buffers_.references.record_change(table_, row_, new_row);
+    if (has_triggers) queue_after_row_triggers(execution_, target_, row_, new_row);
     if (update.assigns_key) encode_row_key(table_, new_row, buffers_.new_key);
     const ByteSpan old_key = key;
     if (!update.indexes.empty()) encode_changed_entries(update, old_key);
@@ -192,6 +203,10 @@ class RowWriter {
   }
 
   void delete_row(ByteSpan key) {
+    if (!target_.triggers.empty()) {
+      if (!fire_before_triggers(key, nullptr)) return;
+      queue_after_row_triggers(execution_, target_, row_, nullptr);
+    }
     if (target_.returns_rows) emit_loaded_row();
     if (!table_.referenced_columns.empty()) buffers_.references.record_change(table_, row_, nullptr);
     erase_row(key);
@@ -208,6 +223,15 @@ class RowWriter {
   [[nodiscard]] uint64_t get_row_count() const { return row_count_; }
 
  private:
+  // For the loaded row. Returns false if a trigger skips it.
+  bool fire_before_triggers(ByteSpan key, Value* new_row) {
+    if (!fire_before_row_triggers(execution_, target_, row_, new_row)) return false;
+    if (buffers_.store.find_value(table_.tree, key) == buffers_.row_value) return true;
+    throw_error(
+        sqlstate::kTriggeredDataChangeViolation,
+        "the row to be changed was already modified by an operation triggered by the current command");
+  }
+
   void erase_row(ByteSpan key) {
     if (changes_ != nullptr) changes_->record_row(execution_, key, {row_, table_.columns.size()});
     buffers_.old_entries.clear();
@@ -448,6 +472,8 @@ void evaluate_proposed_rows(Execution& execution, const InsertPlan& insert, Byte
     } else {
       evaluate_columns(execution, insert, row_index, row);
     }
+    if (!insert.target.triggers.empty() && !fire_before_row_triggers(execution, insert.target, nullptr, row))
+      return;
     if (!table.generated_columns.empty())
       compute_generated_columns(table, row, execution.context, buffers.row_arena);
     consume_row(row);
@@ -710,20 +736,7 @@ class PartitionWriter {
   Bytes partition_key_;
 };
 
-}  // namespace
-
-void encode_proposed_rows(Execution& execution, const InsertPlan& insert, ByteSpan copy_batch,
-                          Bytes* request_values, absl::FunctionRef<void(const ProposedRow&)> consume_row) {
-  const Table& table = *insert.target.table;
-  evaluate_proposed_rows(execution, insert, copy_batch, [&](const Value* row) {
-    const ProposedRow proposed = check_and_encode_row(execution, table, row, request_values);
-    if (table.partition && !is_row_in_partition(execution.buffers.store, table, row))
-      throw make_partition_violation(table);
-    consume_row(proposed);
-  });
-}
-
-uint64_t execute_insert(Execution& execution, const InsertPlan& insert, ByteSpan copy_batch, RowSink& sink) {
+uint64_t insert_all_rows(Execution& execution, const InsertPlan& insert, ByteSpan copy_batch, RowSink& sink) {
   if (insert.target.table->partition_key) {
     PartitionWriter writer(execution, insert.target, sink, &insert, nullptr);
     return insert_with_error_context(execution, insert, writer, [&] {
@@ -742,18 +755,7 @@ uint64_t execute_insert(Execution& execution, const InsertPlan& insert, ByteSpan
   });
 }
 
-uint64_t execute_precomputed_insert(Execution& execution, const InsertPlan& insert, ByteSpan rows,
-                                    RowSink& sink) {
-  if (insert.target.table->partition_key) {
-    PartitionWriter writer(execution, insert.target, sink, &insert, nullptr);
-    return insert_with_error_context(execution, insert, writer, [&] { writer.insert_encoded_rows(rows); });
-  }
-  RowWriter writer(execution, insert.target, sink);
-  return insert_with_error_context(execution, insert, writer,
-                                   [&] { insert_precomputed_rows(execution, insert, rows, writer); });
-}
-
-uint64_t execute_modification(Execution& execution, const ModifyPlan& modify, RowSink& sink) {
+uint64_t modify_all_rows(Execution& execution, const ModifyPlan& modify, RowSink& sink) {
   if (modify.target.table->partition_key) {
     PartitionWriter writer(execution, modify.target, sink, nullptr,
                            modify.update ? &*modify.update : nullptr);
@@ -780,6 +782,42 @@ uint64_t execute_modification(Execution& execution, const ModifyPlan& modify, Ro
     });
   }
   return writer.get_row_count();
+}
+
+}  // namespace
+
+void encode_proposed_rows(Execution& execution, const InsertPlan& insert, ByteSpan copy_batch,
+                          Bytes* request_values, absl::FunctionRef<void(const ProposedRow&)> consume_row) {
+  const Table& table = *insert.target.table;
+  evaluate_proposed_rows(execution, insert, copy_batch, [&](const Value* row) {
+    const ProposedRow proposed = check_and_encode_row(execution, table, row, request_values);
+    if (table.partition && !is_row_in_partition(execution.buffers.store, table, row))
+      throw make_partition_violation(table);
+    consume_row(proposed);
+  });
+}
+
+uint64_t execute_insert(Execution& execution, const InsertPlan& insert, ByteSpan copy_batch, RowSink& sink) {
+  const auto write_rows = [&] { return insert_all_rows(execution, insert, copy_batch, sink); };
+  return insert.target.triggers.empty() ? write_rows()
+                                        : write_with_statement_triggers(execution, insert.target, write_rows);
+}
+
+uint64_t execute_precomputed_insert(Execution& execution, const InsertPlan& insert, ByteSpan rows,
+                                    RowSink& sink) {
+  if (insert.target.table->partition_key) {
+    PartitionWriter writer(execution, insert.target, sink, &insert, nullptr);
+    return insert_with_error_context(execution, insert, writer, [&] { writer.insert_encoded_rows(rows); });
+  }
+  RowWriter writer(execution, insert.target, sink);
+  return insert_with_error_context(execution, insert, writer,
+                                   [&] { insert_precomputed_rows(execution, insert, rows, writer); });
+}
+
+uint64_t execute_modification(Execution& execution, const ModifyPlan& modify, RowSink& sink) {
+  const auto write_rows = [&] { return modify_all_rows(execution, modify, sink); };
+  return modify.target.triggers.empty() ? write_rows()
+                                        : write_with_statement_triggers(execution, modify.target, write_rows);
 }
 
 }  // namespace redoguard::sql

@@ -21,7 +21,7 @@ enum class ObjectKind : uint8_t {
   kEnum,
   kDomain,
   kFunction,  // All overloads of one name.
-  kTrigger,   // Its name includes that of its table. It is dropped with any of its dependencies.
+  kTrigger,   // Unused: a trigger is part of its TableRecord.
   kRole,
   kExtension,
 };

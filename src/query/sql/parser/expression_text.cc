@@ -21,6 +21,12 @@ std::span<const Token> get_list_element(std::span<const Token> tokens) {
   return {tokens.begin(), end};
 }
 
+// Empty for a star.
+std::string_view get_referenced_column(const PgQuery__ColumnRef& reference) {
+  const Node& field = *reference.fields[reference.n_fields - 1];
+  return field.node_case == PG_QUERY__NODE__NODE_A_STAR ? std::string_view() : get_string(field);
+}
+
 }  // namespace
 
 ParsedExpression::ParsedExpression(std::string_view text)
@@ -72,7 +78,7 @@ size_t ExpressionLocator::get_command_offset(size_t command_index) const {
 }
 
 std::string rewrite_column_references(std::string_view text, std::string_view old_name,
-                                      std::string_view new_name) {
+                                      std::string_view new_name, bool keeps_table_names) {
   const ParsedExpression parsed(text);
   std::map<size_t, const PgQuery__ColumnRef*> references;  // By offset in the parsed statement.
   visit_nodes(parsed.get_root().base, [&references](const Node& node) {
@@ -86,9 +92,10 @@ std::string rewrite_column_references(std::string_view text, std::string_view ol
     const auto found = references.find(kStatementPrefix.size() + (tokens[index].text.data() - text.data()));
     if (found == references.end()) continue;
     const NodeList fields(found->second->fields, found->second->n_fields);
-    const std::string_view name = get_string(*fields.back());
-    if (fields.size() == 1 && name != old_name) continue;
+    const std::string_view name = get_referenced_column(*found->second);
+    if ((fields.size() == 1 || keeps_table_names) && name != old_name) continue;
     const size_t end_index = index + 2 * fields.size() - 1;  // Dots separate the fields.
+    if (keeps_table_names) index = end_index - 1;
     result.append(copied_end, tokens[index].text.data());
     copied_end = tokens[end_index - 1].text.end();
     // A quoted name needs no space before or after a keyword, but its replacement may.
@@ -106,8 +113,8 @@ std::string rewrite_column_references(std::string_view text, std::string_view ol
 bool has_column_reference(std::string_view text, std::string_view name) {
   bool is_found = false;
   visit_nodes(ParsedExpression(text).get_root().base, [&](const Node& node) {
-    is_found |= node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
-                get_string(*node.column_ref->fields[node.column_ref->n_fields - 1]) == name;
+    is_found |=
+        node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF && get_referenced_column(*node.column_ref) == name;
   });
   return is_found;
 }

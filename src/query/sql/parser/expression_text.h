@@ -44,10 +44,11 @@ class ExpressionLocator {
   std::vector<Token> tokens_;
 };
 
-// Removes the table name from the column references of the expression `text`, and replaces the column
-// `old_name` by `new_name`.
+// Replaces the column `old_name` by `new_name` in the expression `text`, and unless `keeps_table_names`
+// removes the table name from all column references.
 [[nodiscard]] std::string rewrite_column_references(std::string_view text, std::string_view old_name = {},
-                                                    std::string_view new_name = {});
+                                                    std::string_view new_name = {},
+                                                    bool keeps_table_names = false);
 
 [[nodiscard]] bool has_column_reference(std::string_view text, std::string_view name);
 

@@ -16,6 +16,7 @@ void plan_schema_change(Planner& planner, const Node& node, std::string_view tex
   planner.plan.kind = classify_schema_statement(node).kind;
   planner.plan.reads_table = true;
   planner.plan.random_call_count = 1;  // A new column can have a random default.
+  planner.fires_triggers = planner.plan.kind == StatementKind::kTruncate;
   planner.body.operation = SchemaPlan{std::string(text)};
   planner.finish_binding();
 }

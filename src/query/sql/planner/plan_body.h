@@ -11,6 +11,12 @@
 
 namespace redoguard::sql {
 
+struct PlannedTrigger {
+  const Trigger* trigger = nullptr;
+  uint8_t events = 0;  // Those of its events that the write can cause.
+  StoredFunction function;
+};
+
 // The table that a write changes.
 struct WriteTarget {
   const Table* table = nullptr;
@@ -18,6 +24,7 @@ struct WriteTarget {
   size_t first_register = 0;  // Of its columns.
   bool returns_rows = false;
   std::vector<Expression> returning;
+  std::vector<PlannedTrigger> triggers;  // In the order of firing. A plan that has one is not simple.
 };
 
 struct RowUpdate {
@@ -81,6 +88,7 @@ struct PlanTable {
   std::shared_ptr<const Table> table;
   // The statement reads it after changing it, and must then see the previous versions of the changed rows.
   bool retains_changed_rows = false;
+  bool is_read = false;  // Other than as the target of a write.
 };
 
 enum class ExplainMode : uint8_t { kNone, kPlan, kAnalyze };
@@ -122,7 +130,8 @@ struct PlanBody {
       subqueries;  // These two are indexed by the `integer` of a kExternal.
   std::vector<SystemOperation> system_operations;
   std::deque<StoredFunction> functions;         // Likewise, for the stored calls. That of DO is the only one.
-  std::shared_ptr<RoutineCache> routine_cache;  // If it has a function.
+  std::shared_ptr<RoutineCache> routine_cache;  // If it can run a function, also through a trigger.
+  std::string search_path_prefix;               // For the triggers that its referential actions fire.
   std::vector<EnumType> enum_types;             // Those that it may pass to a routine, or return to one.
   bool is_anonymous_block = false;
   // A function has gained an effect since the session classified the statement.

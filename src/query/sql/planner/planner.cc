@@ -49,6 +49,7 @@ constexpr bool kIsSimpleOperation =
 bool Planner::open_relation(const QualifiedName& name, Source& source) {
   if (!open_table(name, source)) return false;
   binder.access.add_table_read(*source.table);
+  body.tables[source.table_index].is_read = true;
   return true;
 }
 
@@ -201,13 +202,16 @@ void Planner::finish_planning() {
                     body.system_operations.empty() && body.explain_mode == ExplainMode::kNone;
   plan.reads_table |= binder.reads_schema();
   if (!binder.functions.empty() || binder.is_in_routine()) body.enum_types = binder.get_enum_types();
-  if (!binder.functions.empty()) {
+  if (!binder.functions.empty() || fires_triggers) {
     for (const StoredFunction& function : binder.functions)
       plan.memory_size += 64 * function.record.body.size();
     body.functions = std::move(binder.functions);
-    body.routine_cache = std::make_shared<RoutineCache>();
     plan.is_simple = false;
     plan.calls_stored_function = plan.reads_table = true;
+  }
+  if (plan.calls_stored_function || may_cascade) {
+    body.routine_cache = std::make_shared<RoutineCache>();
+    body.search_path_prefix = binder.search_path_prefix;
     plan.random_call_count = std::max<uint32_t>(plan.random_call_count, 1);
   }
   plan.uses_session_functions |= binder.uses_session_functions() || !body.system_operations.empty();

@@ -64,6 +64,8 @@ struct Planner final : BindingHost {
   std::deque<BoundWrite> with_writes;
   std::set<size_t> operator_slots;  // Those that the operators other than scans read.
   size_t query_depth = 0;
+  bool fires_triggers = false;
+  bool may_cascade = false;  // It can change a referenced key, and so fire the triggers of other tables.
 
  private:
   // Requires no privilege.
@@ -84,6 +86,10 @@ void plan_table_scan(Planner& planner, Source source, std::span<const size_t> co
 // In write_privileges.cc. These record the privileges that a write needs on its target.
 void describe_write_privileges(AccessCollector& access, const InsertPlan& insert);
 void describe_write_privileges(AccessCollector& access, const ModifyPlan& modify);
+
+// In trigger_planner.cc. These set WriteTarget::triggers, before finish_binding.
+void plan_triggers(Planner& planner, InsertPlan& insert);
+void plan_triggers(Planner& planner, ModifyPlan& modify);
 
 // In write_planner.cc.
 void plan_write_statement(Planner& planner, const Node& node);

@@ -7,16 +7,19 @@
 
 namespace redoguard::sql {
 
-RowUpdate plan_row_update(const Table& table, std::vector<std::pair<size_t, Expression>> assignments) {
+RowUpdate plan_row_update(const Table& table, std::vector<std::pair<size_t, Expression>> assignments,
+                          bool may_change_any_column) {
   RowUpdate update{.assignments = std::move(assignments)};
-  std::vector<bool> is_column_assigned(table.columns.size() + table.pending_columns.size());
+  std::vector<bool> is_column_assigned(table.columns.size() + table.pending_columns.size(),
+                                       may_change_any_column);
   for (const auto& [index, value] : update.assignments) is_column_assigned[index] = true;
   const auto is_assigned = [&](size_t index) -> bool { return is_column_assigned[index]; };
   update.assigns_key = std::ranges::any_of(table.key_columns, is_assigned);
   update.assigns_partition_key =
       (table.partition && std::ranges::any_of(table.partition->columns, is_assigned)) ||
       (table.partition_key && std::ranges::any_of(table.partition_key->columns, is_assigned));
-  if (!update.assigns_key && std::ranges::all_of(update.assignments, [&](const auto& assignment) {
+  if (!update.assigns_key && !may_change_any_column &&
+      std::ranges::all_of(update.assignments, [&](const auto& assignment) {
         return is_stored_as_integer(table.columns[assignment.first].type.id);
       })) {
     for (const auto& [index, value] : update.assignments) update.in_place_columns.push_back(index);
@@ -25,7 +28,8 @@ RowUpdate plan_row_update(const Table& table, std::vector<std::pair<size_t, Expr
   for (size_t index = 0; index < table.checks.size(); ++index) {
     std::vector<bool> is_used(table.columns.size());
     mark_used_columns(table.checks[index].condition, is_used);
-    if (!table.checks[index].is_valid || has_stable_node(table.checks[index].condition) ||
+    if (may_change_any_column || !table.checks[index].is_valid ||
+        has_stable_node(table.checks[index].condition) ||
         std::ranges::any_of(update.assignments,
                             [&](const auto& assignment) -> bool { return is_used[assignment.first]; })) {
       update.check_indexes.push_back(index);

@@ -221,6 +221,7 @@ BoundWrite bind_insert(Planner& planner, const PgQuery__InsertStmt& node) {
   if (node.on_conflict_clause != nullptr)
     bind_conflict_clause(binder, scope, *source.table, *node.on_conflict_clause, insert);
   describe_write_privileges(binder.access, insert);
+  plan_triggers(planner, insert);
   return {std::move(insert), std::move(query),
           binder.bind_targets({node.returning_list, node.n_returning_list}, "RETURNING")};
 }
@@ -244,6 +245,7 @@ BoundWrite bind_modification(Planner& planner, const Statement& node, NodeList f
   if (!assignments.empty()) modify.update = bind_assignments(binder, *modify.target.table, assignments);
   binder.finish_query();
   describe_write_privileges(binder.access, modify);
+  plan_triggers(planner, modify);
   return {std::move(modify), std::move(query), std::move(returning)};
 }
 

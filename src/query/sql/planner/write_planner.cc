@@ -96,7 +96,7 @@ void plan_modification(Planner& planner, ModifyPlan& modify, Query& query) {
   const bool uses_partition_list = table.partition_key || (table.partition && table.partition->is_default);
   const bool is_simple = !uses_partition_list && query.sources.size() == 1 &&
                          planner.binder.subqueries.empty() && planner.binder.with_items.empty() &&
-                         planner.binder.functions.empty();
+                         planner.binder.functions.empty() && !planner.fires_triggers;
   for (size_t position = 0; modify.update && position < modify.update->assignments.size(); ++position)
     prepare_value(planner, modify.update->assignments[position].second);
   for (Expression& expression : modify.target.returning) prepare_value(planner, expression);
@@ -127,7 +127,9 @@ std::variant<InsertPlan, ModifyPlan> plan_write(Planner& planner, BoundWrite wri
   const bool holds_loaded_row =
       upsert != nullptr ? upsert->conflict_action == ConflictAction::kUpdate
                         : !std::get<ModifyPlan>(write.operation).update && get_target(write).returns_rows;
-  if (holds_loaded_row && planner.binder.call_effect >= CallEffect::kWrites)
+  // For a trigger, RowWriter checks that the row has not changed.
+  if (holds_loaded_row && !planner.binder.functions.empty() &&
+      planner.binder.call_effect >= CallEffect::kWrites)
     throw_unsupported("a function that writes with ON CONFLICT DO UPDATE or DELETE ... RETURNING");
   if (auto* insert = std::get_if<InsertPlan>(&write.operation)) {
     plan_insert(planner, *insert, write.query);
@@ -157,6 +159,7 @@ void plan_row_load(Planner& planner, const Source& source, std::vector<size_t> c
                                planner.binder.allocate_registers(source.table->columns.size()).begin},
                     .target_columns = std::move(columns)};
   describe_write_privileges(planner.binder.access, insert);
+  plan_triggers(planner, insert);
   planner.finish_binding();
   plan_defaults(planner, insert);
   planner.body.operation = std::move(insert);

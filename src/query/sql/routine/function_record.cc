@@ -14,7 +14,7 @@ namespace {
 // The built-in functions that the binder handles itself.
 constexpr auto kSpecialFunctions = std::to_array<std::string_view>(
     {"nextval", "currval", "lastval", "setval", "current_schema", "current_schemas", "unnest",
-     "generate_series", "generate_subscripts", "array_lower", "array_upper"});
+     "generate_series", "generate_subscripts", "array_lower", "array_upper", "row_to_json"});
 
 }  // namespace
 
@@ -27,7 +27,10 @@ std::vector<const FunctionParameter*> FunctionRecord::list_inputs() const {
 }
 
 RoutineSignature FunctionRecord::make_signature(const std::string& name) const {
-  RoutineSignature signature{.name = name, .returns_set = returns_set, .returns_void = results.empty()};
+  RoutineSignature signature{.name = name,
+                             .returns_set = returns_set,
+                             .returns_void = results.empty() && !is_trigger,
+                             .is_trigger = is_trigger};
   for (const FunctionParameter& parameter : parameters) {
     if (parameter.is_input) signature.input_indexes.push_back(signature.parameter_names.size());
     signature.parameter_names.push_back(parameter.is_input || language != "sql" ? parameter.name : "");
@@ -39,6 +42,12 @@ RoutineSignature FunctionRecord::make_signature(const std::string& name) const {
 std::vector<FunctionRecord> decode_overloads(const CatalogObject& object) {
   add_current_cost(object.definition.size());
   return decode_record<std::vector<FunctionRecord>>(object.definition);
+}
+
+FunctionRecord get_trigger_function(ObjectResolver& objects, const QualifiedName& name) {
+  const std::optional<CatalogObject> object = objects.find_object(ObjectKind::kFunction, name);
+  if (!object) throw_error(sqlstate::kUndefinedObject, "the trigger function {} does not exist", name.name);
+  return std::move(decode_overloads(*object).front());
 }
 
 bool may_be_stored_function(const PgQuery__FuncCall& call) {

@@ -41,9 +41,13 @@ struct FunctionRecord {
   std::optional<std::string>
       search_path_prefix;            // From SET search_path. Otherwise that of the caller applies.
   std::optional<RoleId> definer_id;  // With SECURITY DEFINER, its owner.
+  bool is_trigger = false;  // RETURNS trigger. It then has no parameters, no `results` and no overloads.
 };
 
 [[nodiscard]] std::vector<FunctionRecord> decode_overloads(const CatalogObject& object);
+
+// `name` has its schema. Throws 42704 if `objects` lacks it.
+[[nodiscard]] FunctionRecord get_trigger_function(ObjectResolver& objects, const QualifiedName& name);
 
 // False if `call` names a built-in function. Needs no catalog.
 [[nodiscard]] bool may_be_stored_function(const PgQuery__FuncCall& call);
@@ -69,7 +73,18 @@ struct RoutineBindings {
     Type type;
   };
 
+  // A record variable that the statement uses as a whole. The parameter with `first_index` tells whether it
+  // has a row, and its fields follow.
+  struct Record {
+    std::string name;
+    size_t first_index = 0;
+    std::vector<std::string> field_names;
+
+    friend bool operator==(const Record&, const Record&) = default;
+  };
+
   std::vector<Parameter> parameters;
+  std::vector<Record> records;
   std::vector<Type> result_types;  // The first results are converted to these, unless they are kUnspecified.
   std::vector<EnumType> enum_types;
   bool prefers_columns = false;  // As in an SQL function. Otherwise a name that both have is ambiguous.
@@ -82,6 +97,7 @@ struct RoutineCache {
   struct Entry {
     std::shared_ptr<const Plan> plan;
     std::vector<Type> types;  // Of its parameters, and then RoutineBindings::result_types.
+    std::vector<RoutineBindings::Record> records;
   };
 
   std::mutex mutex;

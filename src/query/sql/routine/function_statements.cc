@@ -88,8 +88,9 @@ void read_result(SchemaStatement& statement, const PgQuery__TypeName* type_name,
     throw_error(sqlstate::kInvalidFunctionDefinition, "function result type must be specified");
   const std::string_view last_name = get_string(*type_name->names[type_name->n_names - 1]);
   if (last_name == "void") return;
-  if (last_name == "trigger" || last_name == "record")
-    throw_unsupported(fmt::format("a function that returns {}", last_name));
+  record.is_trigger = last_name == "trigger";
+  if (record.is_trigger) return;
+  if (last_name == "record") throw_unsupported("a function that returns record");
   const bool may_be_table =
       type_name->pct_type == 0 && type_name->n_array_bounds == 0 && !find_type_by_internal_name(last_name);
   const std::optional<ObjectName> relation =
@@ -198,6 +199,10 @@ void create_function(SchemaStatement& statement, const PgQuery__CreateFunctionSt
   read_parameters(statement, node, record, dependencies);
   read_result(statement, node.return_type, record, dependencies);
   read_options(statement.text, {node.options, node.n_options}, record);
+  if (record.is_trigger && (record.language == "sql" || !record.parameters.empty()))
+    throw_error(sqlstate::kInvalidFunctionDefinition,
+                "a trigger function must be in PL/pgSQL and have no parameters");
+  if (record.is_trigger && record.returns_set) throw_unsupported("a trigger function that returns a set");
   PgQuery__FuncCall call = PG_QUERY__FUNC_CALL__INIT;
   call.funcname = node.funcname;
   call.n_funcname = node.n_funcname;
@@ -219,12 +224,14 @@ void create_function(SchemaStatement& statement, const PgQuery__CreateFunctionSt
     const Securable replaced = make_function_securable(name, *overload);
     require_ownership(statement.store, RoleRights(statement.store, owner_id), replaced);
     owner_id = read_access_list(statement.store, replaced).owner_id;
-    if (overload->returns_set != record.returns_set ||
+    if (overload->returns_set != record.returns_set || overload->is_trigger != record.is_trigger ||
         !std::ranges::equal(overload->results, record.results, {}, &FunctionParameter::get_type,
                             &FunctionParameter::get_type))
       throw_error(sqlstate::kInvalidFunctionDefinition, "cannot change return type of existing function");
     overloads.erase(overload);
   }
+  if (!overloads.empty() && (record.is_trigger || overloads[0].is_trigger))
+    throw_unsupported("an overload of a trigger function");
   if (record.definer_id) record.definer_id = owner_id;
   overloads.push_back(std::move(record));
   object.definition = encode_record(overloads);

@@ -147,14 +147,28 @@ class PlpgsqlParser {
     return targets;
   }
 
+  // Empty unless `tokens` are a record variable, or COALESCE of several.
+  [[nodiscard]] std::vector<VariableReference> list_copied_records(std::span<const Token> tokens) const {
+    const bool is_list = tokens.size() >= 4 && tokens[0].is_word("coalesce") && tokens.back().is_symbol(')');
+    if (is_list) tokens = tokens.subspan(2, tokens.size() - 3);
+    if (tokens.size() % 2 == 0 || (!is_list && tokens.size() > 1)) return {};
+    std::vector<VariableReference> records;
+    for (size_t index = 0; index < tokens.size(); index += 2) {
+      if (!tokens[index].is_identifier() || (index > 0 && !tokens[index - 1].is_symbol(','))) return {};
+      const std::optional<VariableReference> source =
+          builder_.find_variable(std::array{tokens[index].decode_identifier()});
+      if (!source || !builder_.routine.variables[source->variable_index].is_record) return {};
+      records.push_back(*source);
+    }
+    return records;
+  }
+
   RoutineStep parse_assigned_value(VariableReference target) {
     const std::span<const Token> tokens = take_tokens({";"});
     if (tokens.empty()) throw_syntax_error();
-    if (tokens.size() == 1 && tokens[0].is_identifier()) {
-      const std::optional<VariableReference> source =
-          builder_.find_variable(std::array{tokens[0].decode_identifier()});
-      if (source && builder_.routine.variables[source->variable_index].is_record)
-        return {.kind = StepKind::kCopyRecord, .targets = {std::move(target), *source}};
+    if (std::vector<VariableReference> records = list_copied_records(tokens); !records.empty()) {
+      records.insert(records.begin(), std::move(target));
+      return {.kind = StepKind::kCopyRecord, .targets = std::move(records)};
     }
     return {.kind = StepKind::kAssign,
             .sql = make_expression(std::string(get_source_text(tokens))),

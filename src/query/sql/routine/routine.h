@@ -29,7 +29,7 @@ enum class StepKind : uint8_t {
   kBlock,       // `steps`, with the exception handlers `branches`.
   kDeclare,     // `targets[0]` gets the result types of `sql`, or else of `fallback_sql`, and becomes NULL.
   kAssign,      // `targets` get the value of the expression `sql`.
-  kCopyRecord,  // `targets[0]` gets the record `targets[1]`.
+  kCopyRecord,  // `targets[0]` gets the first of the other `targets` that has a row.
   kQuery,       // Runs `sql`, and sets FOUND. `targets` get its first row.
   kIf,          // The first of `branches` whose condition holds.
   kLoop,        // Repeats `steps` while `sql`, if any, is true.
@@ -92,6 +92,11 @@ struct Routine {
   std::vector<QualifiedName> called_functions;  // Those that may be stored.
 };
 
+// In a trigger function these follow the fixed variables. The first two are records.
+inline constexpr auto kTriggerVariableNames =
+    std::to_array<std::string_view>({"old", "new", "tg_name", "tg_when", "tg_level", "tg_op", "tg_table_name",
+                                     "tg_relname", "tg_table_schema", "tg_nargs", "tg_argv", "tg_relid"});
+
 struct RoutineSignature {
   std::string name;
   std::vector<std::string> parameter_names;
@@ -99,6 +104,7 @@ struct RoutineSignature {
   bool has_output_parameters = false;
   bool returns_set = false;
   bool returns_void = true;
+  bool is_trigger = false;
 };
 
 // `language` is sql or plpgsql. Runs in a computation. Throws SqlError.

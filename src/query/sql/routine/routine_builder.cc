@@ -24,6 +24,36 @@ RoutineStep parse_sql_body(std::string_view body, const RoutineSignature& signat
   return block;
 }
 
+// The first subscript of TG_ARGV is 0, and that of every array value is 1.
+std::string shift_argument_subscripts(std::string_view text) {
+  const std::vector<Token> tokens = scan_tokens(text);
+  std::string result;
+  const char* copied_end = text.data();
+  std::vector<bool> open_brackets;  // Whether each follows TG_ARGV.
+  const auto insert_text = [&](const char* position, std::string_view addition) {
+    result.append(std::exchange(copied_end, position), position).append(addition);
+  };
+  for (size_t index = 1; index < tokens.size(); ++index) {
+    const Token& token = tokens[index];
+    if (token.is_symbol('[')) {
+      open_brackets.push_back(tokens[index - 1].is_word("tg_argv"));
+      if (open_brackets.back()) insert_text(token.text.end(), "1 + (");
+    } else if (token.is_symbol(']') && !open_brackets.empty()) {
+      if (open_brackets.back()) insert_text(token.text.begin(), ")");
+      open_brackets.pop_back();
+    } else if (token.is_word("tg_argv") &&
+               (index + 1 == tokens.size() || !tokens[index + 1].is_symbol('['))) {
+      const auto is_operand_of = [&](std::string_view word) {
+        return index >= 2 && tokens[index - 2].is_word(word);
+      };
+      if (std::ranges::none_of(std::array{"unnest", "any", "all", "array_length", "array_to_string"},
+                               is_operand_of))
+        throw_unsupported("TG_ARGV as a whole array in this expression");
+    }
+  }
+  return result.append(copied_end, text.end());
+}
+
 }  // namespace
 
 RoutineBuilder::RoutineBuilder(const RoutineSignature& signature) : signature_(signature) {
@@ -31,6 +61,8 @@ RoutineBuilder::RoutineBuilder(const RoutineSignature& signature) : signature_(s
   for (const std::string& name : signature.parameter_names) declare_variable({name}, signature.name);
   routine.variables.resize(routine.parameter_count + Routine::kFixedVariableCount);
   routine.variables[routine.get_variable_index(Routine::kResult)].is_record = true;
+  for (size_t index = 0; signature.is_trigger && index < kTriggerVariableNames.size(); ++index)
+    declare_variable({std::string(kTriggerVariableNames[index]), index < 2}, signature.name);
 }
 
 VariableReference RoutineBuilder::declare_variable(RoutineVariable variable, const std::string& label) {
@@ -76,6 +108,7 @@ void RoutineBuilder::add_statement_effect(const Node& root) {
 }
 
 RoutineSql RoutineBuilder::make_sql(std::string text) {
+  if (signature_.is_trigger) text = shift_argument_subscripts(text);
   RoutineSql sql{std::move(text), {}, routine.sql_count++};
   const ParseTree tree(sql.text);
   add_statement_effect(tree.get_root());

@@ -4,6 +4,7 @@
 
 #include "query/sql/executor/query_state.h"
 #include "query/sql/table/partition_bounds.h"
+#include "query/sql/types/array.h"
 
 namespace redoguard::sql {
 namespace {
@@ -47,8 +48,8 @@ void copy_into_field(Value value, RoutineField& field) {
 }
 
 // Requires the mutex of `cache`.
-void merge_enum_types(const Plan& plan, RoutineCache& cache) {
-  for (const EnumType& type : plan.body->enum_types) {
+void merge_enum_types(std::span<const EnumType> types, RoutineCache& cache) {
+  for (const EnumType& type : types) {
     std::erase_if(cache.enum_types, [&](const EnumType& other) { return other.oid == type.oid; });
     cache.enum_types.push_back(type);
   }
@@ -67,6 +68,12 @@ bool writes_table(const std::variant<Operations...>& operation, const Table& tab
 bool writes_table_in_with(const PlanBody& body, const Table& table) {
   return std::ranges::any_of(body.writes,
                              [&](const WithWrite& write) { return writes_table(write.operation, table); });
+}
+
+bool reads_table(const PlanBody& body, const Table& table) {
+  return std::ranges::any_of(body.tables, [&table](const PlanTable& used) {
+    return used.is_read && (used.table->tree == table.tree || are_parent_and_partition(*used.table, table));
+  });
 }
 
 bool has_external_value(const Expression& expression) {
@@ -112,13 +119,21 @@ bool may_change_referenced_key(const std::variant<Operations...>& operation) {
          (!modify->update || modify->update->affects_references);
 }
 
+bool is_cascade_target(const Table& table) {
+  return std::ranges::any_of(table.foreign_keys, [](const ForeignKey& key) {
+    return std::max(key.update_action, key.delete_action) >= ReferentialAction::kCascade;
+  });
+}
+
 template <typename... Operations>
 bool modifies_cascade_target(const std::variant<Operations...>& operation) {
   const auto* modify = std::get_if<ModifyPlan>(&operation);
-  return modify != nullptr &&
-         std::ranges::any_of(modify->target.table->foreign_keys, [](const ForeignKey& key) {
-           return std::max(key.update_action, key.delete_action) >= ReferentialAction::kCascade;
-         });
+  return modify != nullptr && is_cascade_target(*modify->target.table);
+}
+
+bool reads_cascade_target(const PlanBody& body) {
+  return std::ranges::any_of(
+      body.tables, [](const PlanTable& used) { return used.is_read && is_cascade_target(*used.table); });
 }
 
 // An enclosing UPDATE would overwrite what a referential action of `body` writes. The actions are transitive,
@@ -129,7 +144,9 @@ void check_referential_actions(const Execution& caller, const PlanBody& body) {
                            [](const WithWrite& write) { return may_change_referenced_key(write.operation); }))
     return;
   for (const Execution* execution = &caller; execution != nullptr; execution = execution->caller) {
+    if (execution->has_finished_writes) continue;
     if (modifies_cascade_target(execution->body.operation) ||
+        (execution->is_firing_trigger && reads_cascade_target(execution->body)) ||
         std::ranges::any_of(execution->body.writes,
                             [](const WithWrite& write) { return modifies_cascade_target(write.operation); }))
       throw_unsupported(
@@ -145,9 +162,16 @@ void check_visibility(const Execution& caller, const Plan& plan, bool is_volatil
     NestedAccess access{writes_table(plan.body->operation, table) || writes_table_in_with(*plan.body, table),
                         is_volatile, false};
     for (const Execution* execution = &caller; execution != nullptr; execution = execution->caller) {
+      if (execution->has_finished_writes) continue;
       const PlanBody& body = execution->body;
+      // In PostgreSQL, a statement does not see what its BEFORE triggers write.
+      const bool changes_input = access.is_write && execution->is_firing_trigger && reads_table(body, table);
       for (const StoredFunction& function : body.functions)
         access.has_volatile_call |= function.record.is_volatile;
+      if (changes_input)
+        throw_unsupported(
+            fmt::format("a BEFORE trigger that changes the table \"{}\" while this statement reads it",
+                        table.get_local_name()));
       if (writes_table_in_with(body, table) ||
           (writes_table(body.operation, table) && !has_standard_visibility(body, access))) {
         throw_unsupported(fmt::format("a function that uses the table \"{}\" while this statement changes it",
@@ -199,7 +223,8 @@ RoutineField* RoutineFrame::find_field(const VariableReference& reference) {
 PlanPointer RoutineFrame::make_plan(const std::string& text, RoutineBindings bindings) {
   bindings.prefers_columns = function_.record.language == "sql";
   std::unique_lock lock(cache_.mutex);
-  merge_enum_types(caller_.plan, cache_);
+  merge_enum_types(caller_.body.enum_types, cache_);
+  if (trigger_table_ != nullptr) merge_enum_types(trigger_table_->enum_types, cache_);
   bindings.enum_types = cache_.enum_types;
   lock.unlock();
   std::vector<TypeId> types;
@@ -210,7 +235,7 @@ PlanPointer RoutineFrame::make_plan(const std::string& text, RoutineBindings bin
   if (plan->parameter_types.size() > types.size())
     throw_error(sqlstate::kUndefinedParameter, "there is no parameter ${}", types.size() + 1);
   lock.lock();
-  merge_enum_types(*plan, cache_);
+  merge_enum_types(plan->body->enum_types, cache_);
   return plan;
 }
 
@@ -218,27 +243,59 @@ PreparedSql RoutineFrame::prepare_sql(const RoutineSql& sql, std::span<const Typ
   PreparedSql prepared;
   prepared.parameters.reserve(sql.references.size());
   TypeList types;
+  bool has_whole_record = false;
   for (const VariableReference& reference : sql.references) {
     const RoutineField* field = find_field(reference);
+    has_whole_record |= field == nullptr;
     types.push_back(field != nullptr ? field->type : Type{TypeId::kUnknown});
     prepared.parameters.push_back(field != nullptr ? field->value : Value());
   }
+  std::vector<RoutineBindings::Record> records;
+  if (has_whole_record) records = append_whole_records(sql, prepared, types);
   types.insert(types.end(), result_types.begin(), result_types.end());
   const std::pair key(function_.id, sql.index);
   std::unique_lock lock(cache_.mutex);
   const auto found = cache_.entries.find(key);
-  if (found != cache_.entries.end() && std::ranges::equal(found->second.types, types))
+  if (found != cache_.entries.end() && std::ranges::equal(found->second.types, types) &&
+      found->second.records == records)
     prepared.plan = found->second.plan;
   lock.unlock();
-  if (prepared.plan == nullptr || !is_plan_valid(*prepared.plan, *run)) prepared.plan = plan_sql(sql, types);
+  if (prepared.plan == nullptr || !is_plan_valid(*prepared.plan, *run))
+    prepared.plan = plan_sql(sql, types, prepared.parameters.size(), std::move(records));
   return prepared;
 }
 
-PlanPointer RoutineFrame::plan_sql(const RoutineSql& sql, std::span<const Type> types) {
-  const std::span result_types = types.subspan(sql.references.size());
-  RoutineBindings bindings{.result_types = {result_types.begin(), result_types.end()}};
-  for (size_t index = 0; index < sql.references.size(); ++index)
-    bindings.parameters.push_back({sql.references[index].written_name, types[index]});
+std::vector<RoutineBindings::Record> RoutineFrame::append_whole_records(const RoutineSql& sql,
+                                                                        PreparedSql& prepared,
+                                                                        TypeList& types) {
+  std::vector<RoutineBindings::Record> records;
+  for (const VariableReference& reference : sql.references) {
+    const RoutineValue& variable = variables[reference.variable_index];
+    if ((!reference.field.empty() && reference.field != "*") || variable.fields.empty() ||
+        variable.fields[0].name.empty())
+      continue;
+    RoutineBindings::Record& record = records.emplace_back();
+    record.name =
+        reference.written_name.substr(0, reference.written_name.size() - (reference.field.empty() ? 0 : 2));
+    record.first_index = types.size();
+    types.push_back(kBooleanType);
+    prepared.parameters.push_back(Value::make_boolean(variable.has_row));
+    for (const RoutineField& field : variable.fields) {
+      record.field_names.push_back(field.name);
+      types.push_back(field.type);
+      prepared.parameters.push_back(field.value);
+    }
+  }
+  return records;
+}
+
+PlanPointer RoutineFrame::plan_sql(const RoutineSql& sql, std::span<const Type> types, size_t parameter_count,
+                                   std::vector<RoutineBindings::Record> records) {
+  const std::span result_types = types.subspan(parameter_count);
+  RoutineBindings bindings{.records = records, .result_types = {result_types.begin(), result_types.end()}};
+  for (size_t index = 0; index < parameter_count; ++index)
+    bindings.parameters.push_back(
+        {index < sql.references.size() ? sql.references[index].written_name : "", types[index]});
   PlanPointer plan = make_plan(sql.text, std::move(bindings));
   if (run->control.is_incomplete()) return plan;
   const std::lock_guard lock(cache_.mutex);
@@ -247,7 +304,7 @@ PlanPointer RoutineFrame::plan_sql(const RoutineSql& sql, std::span<const Type> 
     cache_.entries.clear();
     cache_.memory_size = 0;
   }
-  cache_.entries[{function_.id, sql.index}] = {plan, {types.begin(), types.end()}};
+  cache_.entries[{function_.id, sql.index}] = {plan, {types.begin(), types.end()}, std::move(records)};
   return plan;
 }
 
@@ -271,6 +328,10 @@ void RoutineFrame::check_permission(const Plan& plan) const {
     throw_unsupported("COPY in a function");
   if (plan.assigns_sequences) throw_unsupported("setval in a function");
   check_visibility(caller_, plan, function_.record.is_volatile);
+  // In PostgreSQL it would see the rows from before the statement that has fired it.
+  if (function_.record.is_trigger && !function_.record.is_volatile &&
+      (!plan.body->tables.empty() || plan.calls_stored_function))
+    throw_unsupported("a non-volatile trigger function that reads a table or calls a function");
   if (plan.kind == StatementKind::kSelect) return;
   if (!function_.record.is_volatile) throw_unsupported("a statement that writes in a non-volatile function");
   if (root_plan_.kind == StatementKind::kSelect || root_plan_.kind == StatementKind::kCopyTo)
@@ -278,7 +339,8 @@ void RoutineFrame::check_permission(const Plan& plan) const {
   if (plan.kind < StatementKind::kCreateTable || plan.body->is_anonymous_block) return;
   // A running scan would lose its tree.
   for (const Execution* execution = &caller_; execution != nullptr; execution = execution->caller) {
-    if (!execution->body.tables.empty() || root_plan_.kind < StatementKind::kCreateTable)
+    if (!execution->body.tables.empty() || execution->is_firing_trigger ||
+        root_plan_.kind < StatementKind::kCreateTable)
       throw_unsupported("a schema change by a function in this statement");
   }
 }
@@ -356,6 +418,7 @@ void RoutineFrame::assign_row(std::span<const VariableReference> targets, Row ro
   for (const VariableReference& target : targets) {
     RoutineValue& variable = variables[target.variable_index];
     const RoutineVariable& declaration = routine_.variables[target.variable_index];
+    variable.has_row = true;
     if (!target.field.empty()) {
       if (RoutineField* field = find_field(target)) assign_field(*field);
     } else if (variable.has_fixed_types) {
@@ -369,6 +432,37 @@ void RoutineFrame::assign_row(std::span<const VariableReference> targets, Row ro
                   "null value cannot be assigned to variable \"{}\" declared NOT NULL", declaration.name);
   }
   if (has_large_value) charge_variables();
+}
+
+void RoutineFrame::set_trigger_variables(const TriggerCall& call) {
+  const Table& table = call.table;
+  const Trigger& trigger = call.trigger;
+  trigger_table_ = &table;
+  const auto make_record = [&](const Value* row) {
+    RoutineValue record{.has_fixed_types = true, .has_row = row != nullptr};
+    record.fields.reserve(table.columns.size());
+    caller_.add_cost(table.columns.size() * WorkMeter::kOperandCost);
+    // The statements of the function have other loaders, and may free the referenced bytes.
+    for (const Column& column : table.columns)
+      record.fields.push_back(
+          {column.name, column.type, row != nullptr ? load_value_bytes(*row++) : Value()});
+    return record;
+  };
+  get_variable(Routine::kResult) = make_record(nullptr);
+  // In the order of kTriggerVariableNames. TG_RELID gets no value, so its use is refused.
+  size_t index = routine_.get_variable_index(Routine::kFixedVariableCount);
+  variables[index++] = make_record(call.old_row);
+  variables[index++] = make_record(call.new_row);
+  const std::string_view table_name = remove_schema(table.name, table.schema);
+  for (const std::string_view text : std::initializer_list<std::string_view>{
+           trigger.name, trigger.is_before ? "BEFORE" : "AFTER", trigger.is_row_level ? "ROW" : "STATEMENT",
+           get_event_name(call.event), table_name, table_name, table.schema})
+    set_variable(index++, TypeId::kText, Value::make_bytes(text));
+  set_variable(index++, TypeId::kInteger, Value::make_integer(std::ssize(trigger.arguments)));
+  std::vector<Value> arguments;
+  std::ranges::transform(trigger.arguments, std::back_inserter(arguments), Value::make_bytes);
+  set_variable(index, get_array_type(TypeId::kText),
+               arguments.empty() ? Value() : make_array(TypeId::kText, arguments, *caller_.row_arena));
 }
 
 void RoutineFrame::set_variable(size_t index, TypeId type, Value value) {

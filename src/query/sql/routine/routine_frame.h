@@ -19,12 +19,21 @@ struct RoutineField {
 struct RoutineValue {
   std::vector<RoutineField> fields;
   bool has_fixed_types = false;  // Otherwise each assignment decides them.
+  bool has_row = false;          // Of a record. Otherwise it is NULL, and so are its fields.
 };
 
 // A statement of a routine with the values of its parameters.
 struct PreparedSql {
   PlanPointer plan;
   absl::InlinedVector<Value, 16> parameters;
+};
+
+struct TriggerCall {
+  const Table& table;
+  const Trigger& trigger;
+  TriggerEvent event;
+  const Value* old_row = nullptr;  // These two are nullptr if the call has no such row.
+  const Value* new_row = nullptr;
 };
 
 // The variables of one call, and the statements that read them. Methods throw SqlError.
@@ -54,6 +63,8 @@ class RoutineFrame {
   [[nodiscard]] TypeList list_target_types(std::span<const VariableReference> targets);
   // The values of `row` have those types.
   void assign_row(std::span<const VariableReference> targets, Row row);
+  // The rows of `call` must outlive the frame.
+  void set_trigger_variables(const TriggerCall& call);
   void set_variable(size_t index, TypeId type, Value value);
   [[nodiscard]] RoutineValue& get_variable(Routine::FixedVariable variable) {
     return variables[routine_.get_variable_index(variable)];
@@ -67,8 +78,13 @@ class RoutineFrame {
   // nullptr for a whole record, or for a field that it lacks.
   [[nodiscard]] RoutineField* find_field(const VariableReference& reference);
   [[nodiscard]] PlanPointer make_plan(const std::string& text, RoutineBindings bindings);
-  // Also caches the plan. `types` are those of RoutineCache::Entry.
-  [[nodiscard]] PlanPointer plan_sql(const RoutineSql& sql, std::span<const Type> types);
+  // Adds the parameters of the records that `sql` uses as a whole.
+  [[nodiscard]] std::vector<RoutineBindings::Record> append_whole_records(const RoutineSql& sql,
+                                                                          PreparedSql& prepared,
+                                                                          TypeList& types);
+  // Also caches the plan. `types` and `records` are those of RoutineCache::Entry.
+  [[nodiscard]] PlanPointer plan_sql(const RoutineSql& sql, std::span<const Type> types,
+                                     size_t parameter_count, std::vector<RoutineBindings::Record> records);
   void check_permission(const Plan& plan) const;
   void charge_variables();
 
@@ -77,11 +93,15 @@ class RoutineFrame {
   const Routine& routine_;
   const Plan& root_plan_;
   RoutineCache& cache_;
+  const Table* trigger_table_ = nullptr;
   MemoryCharge charge_{get_work_memory_budget()};
 };
 
 // Calls `write_row` for each row of the result: exactly once, unless the function returns a set.
 void run_function(Execution& caller, const StoredFunction& function, std::span<const Value> arguments,
                   absl::FunctionRef<void(std::span<const Value>)> write_row);
+// Calls `write_row` with the returned row, unless that is NULL.
+void run_trigger_function(Execution& caller, const StoredFunction& function, const TriggerCall& call,
+                          absl::FunctionRef<void(std::span<const Value>)> write_row);
 
 }  // namespace redoguard::sql

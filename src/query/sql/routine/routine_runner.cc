@@ -49,7 +49,9 @@ class RoutineRunner {
         frame_(caller, function, arguments),
         write_row_(write_row) {}
 
-  void run_routine() {
+  // `trigger_call` is only for a trigger function.
+  void run_routine(const TriggerCall* trigger_call = nullptr) {
+    if (trigger_call != nullptr) frame_.set_trigger_variables(*trigger_call);
     const absl::Cleanup restore_caller = [this] {
       caller_.context.row_sequence = frame_.context.row_sequence;
       caller_.buffers.store.attach_run(caller_.buffers.store.get_run());  // Other stores have used the pages.
@@ -57,10 +59,12 @@ class RoutineRunner {
     const FunctionRecord& record = function_.record;
     const bool has_returned = run_step(routine_.body).kind == StepKind::kReturn;
     if (record.returns_set || has_written_row_) return;
-    if (!has_returned && record.language != "sql" && !record.results.empty() && !has_output_parameters())
+    const bool needs_return = record.is_trigger || (record.language != "sql" && !record.results.empty() &&
+                                                    !has_output_parameters());
+    if (!has_returned && needs_return)
       throw_error(sqlstate::kFunctionWithoutReturn, "control reached end of function {} without RETURN",
                   function_.name);
-    write_result_row();
+    if (!record.is_trigger || frame_.get_variable(Routine::kResult).has_row) write_result_row();
   }
 
  private:
@@ -210,20 +214,32 @@ class RoutineRunner {
   void assign_expression(const RoutineStep& step) {
     RoutineFrame::Row row = frame_.evaluate_sql(*step.sql, frame_.list_target_types(step.targets));
     if (row.size() != 1) throw_error(sqlstate::kSyntaxError, "an expression has {} columns", row.size());
-    if (!is_scalar(step.targets[0]) && !row[0].value.is_null())
-      throw_unsupported("assigning an expression to a record");
+    const bool is_record = !is_scalar(step.targets[0]);
+    if (is_record && !row[0].value.is_null()) throw_unsupported("assigning an expression to a record");
     frame_.assign_row(step.targets, std::move(row));
+    if (is_record) frame_.variables[step.targets[0].variable_index].has_row = false;
   }
 
   void copy_record(const RoutineStep& step) {
     const std::span target = std::span(step.targets).first(1);
-    const RoutineFrame::Row& row = frame_.variables[step.targets[1].variable_index].fields;
+    const auto source = std::find_if(
+        step.targets.begin() + 1, step.targets.end() - 1, [this](const VariableReference& candidate) {
+          const RoutineValue& variable = frame_.variables[candidate.variable_index];
+          return is_scalar(candidate) ? !variable.fields[0].value.is_null() : variable.has_row;
+        });
+    const RoutineFrame::Row& row = frame_.variables[source->variable_index].fields;
+    const bool has_row = frame_.variables[source->variable_index].has_row;
     const RoutineFrame::TypeList types = frame_.list_target_types(target);
-    const auto has_type = [](const RoutineField& field, Type type) { return field.type.id == type.id; };
+    // The row of a trigger is stored without a further conversion.
+    const auto has_type = [this](const RoutineField& field, Type type) {
+      return function_.record.is_trigger && type.modifier >= 0 ? field.type == type
+                                                               : field.type.id == type.id;
+    };
     if (!types.empty() && !row.empty() && !std::ranges::equal(row, types, has_type))
       throw_error(sqlstate::kDatatypeMismatch, "the record \"{}\" does not have the types of its target",
-                  step.targets[1].written_name);
+                  source->written_name);
     frame_.assign_row(target, row);
+    if (target[0].field.empty()) frame_.variables[target[0].variable_index].has_row = has_row;
   }
 
   // `dynamic_values` keeps the parameters of EXECUTE.
@@ -375,10 +391,6 @@ class RoutineRunner {
     return jump;
   }
 
-  static Value load_value_bytes(Value value) {
-    return value.get_size() == 0 ? value : Value::make_bytes(value.get_bytes());
-  }
-
   // A run cannot undo its writes. So the steps run on an overlay first, and again for real if they succeed.
   // The rows that a failed trial has returned remain in the result.
   std::optional<SqlError> try_steps(const RoutineStep& step) {
@@ -449,6 +461,11 @@ void run_function(Execution& caller, const StoredFunction& function, std::span<c
     return RoutineRunner(caller, function, arguments, write_row).run_routine();
   if (!function.record.returns_set)
     write_row(std::vector<Value>(std::max<size_t>(function.record.results.size(), 1)));
+}
+
+void run_trigger_function(Execution& caller, const StoredFunction& function, const TriggerCall& call,
+                          absl::FunctionRef<void(std::span<const Value>)> write_row) {
+  RoutineRunner(caller, function, {}, write_row).run_routine(&call);
 }
 
 }  // namespace redoguard::sql

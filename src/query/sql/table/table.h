@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "query/sql/functions/expression.h"
+#include "query/sql/table/trigger.h"
 #include "query/sql/types/enum_type.h"
 #include "query/sql/types/key_codec.h"
 #include "query/sql/types/qualified_name.h"
@@ -156,7 +157,7 @@ struct Table {
   std::string schema{kPublicSchema};
   std::vector<EnumType> enum_types;  // Of its columns.
   std::vector<size_t> generated_columns;
-  bool has_row_expressions = false;  // In a check, an index or a generated column.
+  bool has_row_expressions = false;  // In a check, an index, a generated column or a trigger.
   std::vector<ForeignKey> foreign_keys;
   std::vector<std::string>
       referencing_tables;                  // The names of those with a foreign key to it, also a pending one.
@@ -166,6 +167,7 @@ struct Table {
   std::optional<PartitionKey> partition_key;
   Index partition_index;
   std::shared_ptr<PartitionCache> partition_cache;
+  std::vector<Trigger> triggers;  // Ordered by name.
 };
 
 // The names of PostgreSQL's system columns, which no table may use.

@@ -44,6 +44,7 @@ inline constexpr std::string_view kNotNullViolation = "23502";
 inline constexpr std::string_view kForeignKeyViolation = "23503";
 inline constexpr std::string_view kUniqueViolation = "23505";
 inline constexpr std::string_view kCheckViolation = "23514";
+inline constexpr std::string_view kTriggeredDataChangeViolation = "27000";
 inline constexpr std::string_view kDependentObjectsStillExist = "2BP01";
 inline constexpr std::string_view kFunctionWithoutReturn = "2F005";
 inline constexpr std::string_view kInvalidSchemaName = "3F000";
