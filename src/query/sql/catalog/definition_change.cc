@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "query/sql/catalog/name_qualifier.h"
 #include "query/sql/types/computation.h"
 #include "query/sql/types/datetime.h"
 #include "query/sql/types/record_codec.h"
@@ -164,6 +165,25 @@ TableChange follow_parent_change(const TableDefinition& partition, const TableDe
     return result;
   };
   return compute_in_environment(statement, compute_change, partition, old_parent, change);
+}
+
+StoredExpression define_parameter_default(const SchemaStatement& statement, const std::string& text,
+                                          Type type) {
+  const auto compute_default = [](const DefinitionEditor::Environment& environment,
+                                  std::string_view /*statement_text*/, const std::string& default_text,
+                                  Type parameter_type) {
+    const Column parameter{"parameter", parameter_type};
+    // Only a call has the labels of an enum, so it converts that value.
+    const Column* target = get_element_type(parameter_type.id) == TypeId::kEnum ? nullptr : &parameter;
+    const Table empty_table;
+    StoredExpression stored;
+    store_expression(empty_table, default_text, {ExpressionUse::kDefault, target},
+                     {environment.read_timestamp, environment.catalog}, stored);
+    add_literal_offsets(stored, empty_table, target);
+    qualify_expression(stored, SearchPath{.schemas = {}});
+    return stored;
+  };
+  return compute_in_environment(statement, compute_default, text, type);
 }
 
 DomainDefinition define_domain(const SchemaStatement& statement) {

@@ -20,5 +20,9 @@ namespace redoguard::sql {
                                                const SchemaStatement& statement);
 // For CREATE DOMAIN. The result has no OID.
 [[nodiscard]] DomainDefinition define_domain(const SchemaStatement& statement);
+// For a parameter in CREATE FUNCTION. The text of the result has the same meaning under every search path and
+// time zone.
+[[nodiscard]] StoredExpression define_parameter_default(const SchemaStatement& statement,
+                                                        const std::string& text, Type type);
 
 }  // namespace redoguard::sql

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "query/sql/access/access_statements.h"
+#include "query/sql/catalog/definition_change.h"
 #include "query/sql/routine/function_record.h"
 #include "query/sql/types/computation.h"
 #include "query/sql/types/record_codec.h"
@@ -70,8 +71,12 @@ void read_parameters(SchemaStatement& statement, const PgQuery__CreateFunctionSt
                          declared.mode != PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_TABLE;
     parameter.is_output =
         !parameter.is_input || declared.mode == PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_INOUT;
-    if (declared.defexpr != nullptr)
-      parameter.default_text = find_default_text(tokens, record.parameters.size());
+    if (declared.defexpr != nullptr) {
+      StoredExpression default_value = define_parameter_default(
+          statement, find_default_text(tokens, record.parameters.size()), parameter.get_type());
+      parameter.default_text = std::move(default_value.text);
+      for (const UsedObject& used : default_value.used_objects) dependencies.push_back(used.object.name);
+    }
     if (parameter.is_input && std::exchange(has_default, declared.defexpr != nullptr) && !has_default)
       throw_error(sqlstate::kInvalidFunctionDefinition,
                   "input parameters after one with a default value must also have defaults");
