@@ -6,6 +6,7 @@
 #include "query/sql/catalog/definition_change.h"
 #include "query/sql/catalog/partition_store.h"
 #include "query/sql/catalog/schema_statement.h"
+#include "query/sql/routine/function_record.h"
 
 namespace redoguard::sql {
 namespace {
@@ -32,6 +33,10 @@ class ObjectRemoval {
     while (std::ranges::count_if(
                objects, [this](const CatalogObject& object) { return add_if_dependent(object); }) > 0)
       continue;
+    for (const CatalogObject& object : objects) {
+      if (object.name.kind == ObjectKind::kFunction && std::ranges::count(names, object.name) == 0)
+        check_dependent_overloads(object);
+    }
     for (const TableRecord& table : tables) {
       if (!is_dropped(table.definition.get_object_name())) {
         remove_dependent_parts(table.definition.name);
@@ -111,6 +116,17 @@ class ObjectRemoval {
     if (dropped == dependencies.end() || !add_name(object.name)) return false;
     require_cascade(get_kind_name(kind), object.name.name.name, *dropped);
     return true;
+  }
+
+  // All overloads of `function` are one object, so CASCADE can drop only all of them.
+  void check_dependent_overloads(const CatalogObject& function) const {
+    if (!is_dropped(function.name) || is_dropped(make_schema(function.name.name.schema))) return;
+    for (const FunctionRecord& overload : decode_overloads(function)) {
+      if (std::ranges::none_of(overload.dependencies,
+                               [this](const ObjectName& name) { return is_dropped(name); }))
+        throw_unsupported(
+            fmt::format("CASCADE to only some overloads of function {}", function.name.name.name));
+    }
   }
 
   void remove_dependent_parts(const std::string& table_name) {

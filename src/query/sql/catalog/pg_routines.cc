@@ -78,7 +78,7 @@ std::string format_function_arguments(SystemExecution& execution, const Function
 const SystemTable* find_result_table(SystemSchema& schema, const Overload& overload) {
   const std::vector<FunctionParameter>& results = overload.record.results;
   if (has_output_parameter(overload.record) || results.empty() || results[0].name.empty()) return nullptr;
-  for (const ObjectName& dependency : overload.object->dependencies) {
+  for (const ObjectName& dependency : overload.record.dependencies) {
     const SystemTable* table =
         dependency.kind == ObjectKind::kTable ? schema.find_table(dependency.name.get_key()) : nullptr;
     if (table != nullptr &&

@@ -33,6 +33,7 @@ struct FunctionRecord {
 
   std::vector<FunctionParameter> parameters;
   std::vector<FunctionParameter> results;  // Empty for void.
+  std::vector<ObjectName> dependencies;    // The CatalogObject has those of all overloads.
   bool returns_set = false;
   bool is_strict = false;
   bool is_volatile = true;

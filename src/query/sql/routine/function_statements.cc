@@ -171,6 +171,32 @@ auto find_named_overload(SchemaStatement& statement, const PgQuery__ObjectWithAr
   return node.args_unspecified != 0 ? overloads.begin() : find_overload(overloads, named);
 }
 
+void store_overloads(TreeStore& store, CatalogObject& object, const std::vector<FunctionRecord>& overloads) {
+  object.definition = encode_record(overloads);
+  object.dependencies.clear();
+  for (const FunctionRecord& overload : overloads) {
+    for (const ObjectName& dependency : overload.dependencies) {
+      if (std::ranges::count(object.dependencies, dependency) == 0) object.dependencies.push_back(dependency);
+    }
+  }
+  store_object(store, object);
+}
+
+// Existing calls may use the names and the defaults of the parameters of `replaced`.
+void check_replaced_parameters(const FunctionRecord& replaced, const FunctionRecord& record) {
+  const std::vector<const FunctionParameter*> old_inputs = replaced.list_inputs();
+  const std::vector<const FunctionParameter*> inputs = record.list_inputs();
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const FunctionParameter& old_input = *old_inputs[index];
+    if (!old_input.name.empty() && old_input.name != inputs[index]->name)
+      throw_error(sqlstate::kInvalidFunctionDefinition, "cannot change name of input parameter \"{}\"",
+                  old_input.name);
+    if (!old_input.default_text.empty() && inputs[index]->default_text.empty())
+      throw_error(sqlstate::kInvalidFunctionDefinition,
+                  "cannot remove parameter defaults from existing function");
+  }
+}
+
 // Returns whether no overload remains.
 bool remove_overload(SchemaStatement& statement, const PgQuery__ObjectWithArgs& node, bool is_conditional,
                      std::optional<CatalogObject>& object) {
@@ -185,8 +211,7 @@ bool remove_overload(SchemaStatement& statement, const PgQuery__ObjectWithArgs& 
   overloads.erase(overload);
   if (overloads.empty()) return true;
   check_no_dependent_objects(statement.store, object->name, "dropping one overload");
-  object->definition = encode_record(overloads);
-  store_object(statement.store, *object);
+  store_overloads(statement.store, *object, overloads);
   return false;
 }
 
@@ -200,9 +225,8 @@ void create_function(SchemaStatement& statement, const PgQuery__CreateFunctionSt
   CatalogObject object = statement.catalog.find_object(ObjectKind::kFunction, name)
                              .value_or(CatalogObject{{ObjectKind::kFunction, name}});
   FunctionRecord record;
-  std::vector<ObjectName> dependencies;
-  read_parameters(statement, node, record, dependencies);
-  read_result(statement, node.return_type, record, dependencies);
+  read_parameters(statement, node, record, record.dependencies);
+  read_result(statement, node.return_type, record, record.dependencies);
   read_options(statement.text, {node.options, node.n_options}, record);
   if (record.is_trigger && (record.language == "sql" || !record.parameters.empty()))
     throw_error(sqlstate::kInvalidFunctionDefinition,
@@ -233,17 +257,17 @@ void create_function(SchemaStatement& statement, const PgQuery__CreateFunctionSt
         !std::ranges::equal(overload->results, record.results, {}, &FunctionParameter::get_type,
                             &FunctionParameter::get_type))
       throw_error(sqlstate::kInvalidFunctionDefinition, "cannot change return type of existing function");
+    check_replaced_parameters(*overload, record);
     overloads.erase(overload);
+  } else if (!overloads.empty()) {
+    // A view stores only the name of a function, so its calls could resolve to the new overload.
+    check_no_dependent_objects(statement.store, object.name, "adding an overload");
   }
   if (!overloads.empty() && (record.is_trigger || overloads[0].is_trigger))
     throw_unsupported("an overload of a trigger function");
   if (record.definer_id) record.definer_id = owner_id;
   overloads.push_back(std::move(record));
-  object.definition = encode_record(overloads);
-  for (const ObjectName& dependency : dependencies) {
-    if (std::ranges::count(object.dependencies, dependency) == 0) object.dependencies.push_back(dependency);
-  }
-  store_object(statement.store, object);
+  store_overloads(statement.store, object, overloads);
 }
 
 std::optional<Securable> find_function_securable(SchemaStatement& statement,
