@@ -324,7 +324,8 @@ void QueryBinder::bind_locking_clause(const PgQuery__LockingClause& node) {
     names.insert(relation->range_var->relname);
   }
   visit_leaf_sources(query.sources, false, [&](Source& source, bool is_nullable) {
-    if (node.n_locked_rels > 0 && names.erase(source.alias.empty() ? source.name : source.alias) == 0) return;
+    const std::string name(source.kind == SourceKind::kTable ? source.table->get_local_name() : source.name);
+    if (node.n_locked_rels > 0 && names.erase(source.alias.empty() ? name : source.alias) == 0) return;
     if (source.kind != SourceKind::kTable && source.kind != SourceKind::kQueries) {
       if (node.n_locked_rels > 0) throw_unsupported("FOR UPDATE of a function or a WITH query");
       return;
