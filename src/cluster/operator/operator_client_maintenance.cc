@@ -8,6 +8,8 @@
 namespace redoguard {
 namespace {
 
+constexpr Duration kMaxElectionDuration = 5s;
+
 struct MaintenancePlan {
   std::string primary_site;
   std::string synchronous_site;  // Empty if commits wait for no standby.
@@ -22,9 +24,22 @@ Result<> check_store_majority_without(const ClusterState& state, const std::stri
   if (state.has_store_majority &&
       (state.store_members.empty() || 2 * voter_count > state.store_members.size()))
     return {};
-  return make_error(ErrorCode::kConflict,
+  return make_error(ErrorCode::kUnavailable,
                     "etcd would have no majority without site {}: {} of its {} members would vote", site,
                     voter_count, state.store_members.size());
+}
+
+// Each change of the synchronous standby moves etcd's leader, and meanwhile a member may report no leader.
+Task<Result<ClusterState>> wait_for_store_majority_without(OperatorContext& context, std::string site) {
+  const TimePoint deadline = context.loop.get_time() + kMaxElectionDuration;
+  while (true) {
+    ClusterStatus status = co_await context.collector.fetch_status();
+    Result<> result = status.state.check_record_found();
+    if (result) result = check_store_majority_without(status.state, site);
+    if (result) co_return std::move(status.state);
+    if (context.loop.get_time() < deadline) result = co_await context.wait_before_retry(result.error());
+    if (!result) co_return tl::unexpected(result.error());
+  }
 }
 
 // The first usable site in the order of the list, and then by distance, other than the excluded ones.
@@ -45,9 +60,6 @@ Result<std::string> select_substitute(const ClusterState& state, const std::vect
 // Refuses before anything changes, unless commits stay protected throughout.
 Result<MaintenancePlan> plan_maintenance(const ClusterState& state, const std::vector<SiteTopology>& sites,
                                          const std::string& site) {
-  Result<> result = state.check_record_found();
-  if (result) result = check_store_majority_without(state, site);
-  if (!result) return tl::unexpected(result.error());
   const ClusterConfiguration& configuration = state.record->configuration;
   if (!state.statuses.contains(configuration.primary_site))
     return make_error(ErrorCode::kConflict, "the primary, site {}, does not answer",
@@ -123,13 +135,14 @@ Task<Result<ClusterRecord>> OperatorClient::replace_synchronous_standby(ChangeMa
 Task<OperatorClient::Outcome> OperatorClient::run_maintenance_start(std::string site) {
   if (const Result<> result = context_.check_site_name(site); !result)
     co_return tl::unexpected(result.error());
-  const ClusterStatus status = co_await context_.collector.fetch_status();
-  const Result<MaintenancePlan> plan = plan_maintenance(status.state, context_.sites, site);
+  const Result<ClusterState> state = co_await wait_for_store_majority_without(context_, site);
+  if (!state) co_return tl::unexpected(state.error());
+  const Result<MaintenancePlan> plan = plan_maintenance(*state, context_.sites, site);
   if (!plan) co_return tl::unexpected(plan.error());
   const std::string roles = describe_roles(plan->primary_site, plan->synchronous_site);
   if (context_.settings.is_dry_run)
     co_return fmt::format("during the maintenance of site {}, {}", site, roles);
-  const ClusterRecord& initial_record = *status.state.record;
+  const ClusterRecord& initial_record = *state->record;
   const bool is_primary = initial_record.configuration.primary_site == site;
   ChangeMaintenance request{{site, is_primary, is_awaited_standby(initial_record, site)}, true};
   // First, so that a repeated command still knows the roles to restore.

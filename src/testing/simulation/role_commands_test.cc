@@ -199,6 +199,22 @@ TEST(RoleCommandsTest, ProtectionChangeWaitsUntilTheStandbyHasFollowedASwitchove
   });
 }
 
+// Each change of the synchronous standby moves etcd's leader, and meanwhile a member may report no leader.
+TEST(RoleCommandsTest, MaintenanceWaitsForAnElectionButNeedsAMajorityWithoutTheSite) {
+  check_scenario([](Scenario& scenario) {
+    settle_cluster(scenario);
+    MemoryStore& store = scenario.cluster.get_store();
+    store.change_down_count("c", 1);
+    EXPECT_THAT(run_command(scenario, kDryRun, &OperatorClient::begin_maintenance, "b"),
+                match_failure("no majority without site b"));
+    const auto timer =
+        scenario.cluster_operator.get_loop().create_timer([&] { store.change_down_count("c", -1); });
+    timer->start_after(2s);
+    EXPECT_THAT(run_command(scenario, kDryRun, &OperatorClient::begin_maintenance, "b"),
+                StartsWith("during the maintenance of site b"));
+  });
+}
+
 // The status advised only repairs that need an open primary.
 TEST(RoleCommandsTest, StatusAdvisesAPromotionWhenThePrimaryHasNoCopy) {
   check_scenario([](Scenario& scenario) {
