@@ -8,6 +8,7 @@ import subprocess
 
 from faults.disk_images import write_bulk_redo
 from faults.pause_points import PausePoint, PausePoints
+from faults.scenario import wait_for_writable_primary
 from faults.test_role_changes import depose_primary
 from harness import get_binary_path, wait_until
 from harness.program import get_clean_environment
@@ -73,7 +74,7 @@ def test_rejoin_exports_commits_of_every_missed_epoch(start_cluster):
     cluster.run_dev("kill", "c.1")
     for epoch, site in enumerate("aba", start=1):
         cluster.run_command("switchover", "--to", site)
-        cluster.wait_for_primary(site)
+        wait_for_writable_primary(cluster, site)
         with cluster.connect(f"{site}.1") as connection:
             connection.execute(f"CREATE TABLE epoch_{epoch} (row_id bigint)")
     promote_c_and_restart_a(cluster)

@@ -6,6 +6,8 @@ import uuid
 import psycopg
 import pytest
 
+from faults.scenario import wait_for_writable_primary
+
 SELECT_ALL = "SELECT id, debtor, message FROM payments ORDER BY id"
 
 
@@ -50,7 +52,7 @@ def test_random_keys_survive_changes_and_a_failover(start_cluster):
         check_rows(second)
 
     cluster.run_dev("kill", "a.storage")
-    cluster.wait_for_primary("b")
+    wait_for_writable_primary(cluster, "b")
     with cluster.connect("b.1") as connection:
         for key in generator.sample(sorted(rows), 50):
             with pytest.raises(psycopg.errors.UniqueViolation):

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from faults.scenario import wait_for_writable_primary
 from faults.test_exports import promote_c
 from harness import wait_until
 
@@ -78,7 +79,7 @@ def test_no_value_is_issued_twice_after_forced_failovers(start_cluster):
         cluster.run_dev("start", site)
     failover = "failover --to a --sites-off c --accept-data-loss".split()
     wait_until(lambda: cluster.run_command(*failover), "the promotion of a", ignored=(RuntimeError,))
-    cluster.wait_for_primary("a")
+    wait_for_writable_primary(cluster, "a")
     fork_ids = insert_entries(cluster, "a.1", 5)
     assert min(fork_ids) > max(issued_ids)
     # Each site has its own 47 million values.

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
+from faults.scenario import wait_for_writable_primary
 from harness import REPOSITORY_DIRECTORY, wait_until
 
 CLIENT_COUNT = 6
@@ -64,7 +65,7 @@ def test_acknowledged_calls_survive_a_failover(start_cluster):
             cluster.run_dev("kill", "a")
             interrupted_calls = [future.result() for future in futures]
             cluster.run_command("failover", "--to", "b")
-            cluster.wait_for_primary("b")
+            wait_for_writable_primary(cluster, "b")
             with cluster.connect("b.2") as connection:
                 for arguments in interrupted_calls:
                     transfer_id = connection.execute(CALL, arguments).fetchone()[0]

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import psycopg
 
+from faults.scenario import wait_for_writable_primary
 from harness import wait_until
 from operations.backups import Backup, commit_statement
 
@@ -66,7 +67,7 @@ def test_identifiers_stay_unique_across_days_and_a_failover(start_cluster):
     assert sum(new_counts) == PAYMENT_COUNT
 
     cluster.run_dev("kill", "a")
-    cluster.wait_for_primary("b")
+    wait_for_writable_primary(cluster, "b")
     assert submit_payments(cluster, "b.1", "2026-03-04", range(PAYMENT_COUNT + 1)) == 1
     (row,) = run_query(cluster, "b.1", FIND_PAYMENT, {"1": uuid.UUID(int=PAYMENT_COUNT)})
     assert (str(row[0]), row[1]) == ("2026-03-04", 1)

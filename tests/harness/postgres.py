@@ -117,6 +117,8 @@ def run_postgres(standby_count: int = 0) -> Iterator[list[PostgresServer]]:
                 server.create_primary()
                 server.append_settings(
                     {
+                        # It would take locks and change query plans at arbitrary times.
+                        "autovacuum": "off",
                         "fsync": "off",
                         "max_connections": 200,
                         "synchronous_standby_names": "server1" if standby_count else "",

@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 
+from faults.scenario import wait_for_writable_primary
 from harness import run_redoguard, wait_until
 from harness.bench import BenchRun
 from operations.backups import commit_statement, start_command
@@ -70,7 +71,7 @@ def test_backup_survives_a_failover_and_an_outage_of_the_store(start_cluster, ob
             assert "another command is writing" in read_refusal("backup", URL)
             kill_process_group(object_store.gateway)
             cluster.run_dev("kill", "a")
-            cluster.wait_for_primary("b")
+            wait_for_writable_primary(cluster, "b")
             object_store.start_gateway()
             scn = wait_for_archive(f"INSERT INTO cards VALUES ('{CARD_NUMBER}')", "b.1")
             assert follower.poll() is None

@@ -6,6 +6,7 @@ import subprocess
 import psycopg
 import pytest
 
+from faults.scenario import wait_for_writable_primary
 from harness import get_binary_path, wait_until
 from harness.program import get_clean_environment
 from operations.backups import commit_statement
@@ -47,7 +48,7 @@ def test_roles_reach_a_standby_a_clone_and_the_next_primary(start_cluster, outpu
     assert cluster.get_status()["backups"] == []
 
     cluster.run_command("switchover", "--to", "b")
-    cluster.wait_for_primary("b")
+    wait_for_writable_primary(cluster, "b")
     with cluster.connect("b.1", **teller) as connection:
         check_teller_privileges(connection)
         connection.execute("INSERT INTO cards VALUES (2, '5500')")
