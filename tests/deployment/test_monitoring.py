@@ -115,6 +115,8 @@ def test_the_stages_of_commits_add_up_to_their_latency(shared_cluster):
         for _ in range(20):
             connection.execute("INSERT INTO measured_rows VALUES (1)")
     increases = {name: value - initial_samples[name] for name, value in read_samples().items()}
+    with shared_cluster.connect() as connection:
+        connection.execute("DROP TABLE measured_rows")
     assert increases["duration_seconds_count"] == increases['duration_seconds_bucket{le="+Inf"}'] == 21
     # No commit is faster than the round trip of 2 ms to the synchronous standby.
     assert increases['duration_seconds_bucket{le="0.001"}'] == 0

@@ -286,6 +286,29 @@ TEST_F(ReservationRetryTest, RepeatedConflictsWithoutLockingReadReserveLeavesAtB
                                      LockOwner::kConflictCountForLeafReservation);
 }
 
+// The retry holds a reservation that the holder needs and waits for the holder's row, so it loses the former.
+TEST_F(ReservationRetryTest, RetryThatLosesToRowLocksReservesItsRowsAtBegin) {
+  const std::string query = "BEGIN; SELECT current_user, balance FROM accounts WHERE id = 1";
+  const std::string holder_commit = format_increment(1) + "; COMMIT";
+  for (const std::string& statement :
+       {format_increment(2), format_locking_read(2) + "; " + format_increment(3)}) {
+    WireClient client = connect_client();
+    for (uint32_t attempt = 0; attempt <= LockOwner::kConflictCountForLeafReservation; ++attempt) {
+      WireClient holder = lock_account(2);
+      client.run_query(query);
+      holder.send_bytes(make_query(holder_commit));
+      ASSERT_THAT(client.run_query(statement + "; COMMIT"), HasSubstr("E(40001)"));
+      client.run_query("ROLLBACK");
+      ASSERT_THAT(holder.read_responses(), EndsWith(kCommitted));
+    }
+    WireClient holder = lock_account(2);
+    send_blocked_query(client, query);
+    EXPECT_THAT(holder.run_query(holder_commit), EndsWith(kCommitted));
+    EXPECT_THAT(client.read_responses(), EndsWith("C(SELECT 1) Z(T)"));
+    EXPECT_THAT(client.run_query(statement + "; COMMIT"), EndsWith(kCommitted));
+  }
+}
+
 TEST_F(RowLockTest, LockingReadLocksItsRowBeforeFlush) {
   WireClient holder = connect_client();
   holder.run_query("BEGIN; SELECT id FROM accounts");

@@ -65,6 +65,7 @@ struct LockRequest {
   Duration idle_timeout{};
   Duration wait_timeout = kMaxLockWait;  // After it, a waiting program ends with kQueued.
   std::vector<PageId> leaves;            // A locking read reserves these too.
+  std::vector<uint64_t> row_keys;        // Likewise. Each is a LockKey.
 };
 
 // Who has logged in.

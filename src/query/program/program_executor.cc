@@ -134,6 +134,9 @@ class SqlProgramExecutor final : public ProgramExecutor {
       if (!request.ignores_reservations)
         recorder.get_lock_recorder().add_lock(Lock::make_reservation(get_leaf_key(page_id)));
     }
+    for (const LockKey key : request.row_keys) {
+      if (!request.ignores_reservations) recorder.get_lock_recorder().add_lock(Lock::make_reservation(key));
+    }
     // Other programs run while a sliced one is suspended.
     const auto sliced_runner = run.control.is_sliced() ? std::make_unique<ProgramRunner>(registry_) : nullptr;
     ProgramRunner& runner = sliced_runner ? *sliced_runner : runner_;

@@ -15,6 +15,12 @@ constexpr Duration kMinReservationDuration = 100ms;
 constexpr uint32_t kMaxConflictCount = 32;
 constexpr Duration kMaxRenewalInterval = RowLockTable::kRequestTimeout / 4;
 
+template <typename Key>
+void add_distinct_key(std::vector<Key>& keys, Key key) {
+  if (keys.size() < RecordingPageAccess::kMaxKeyCount && std::ranges::count(keys, key) == 0)
+    keys.push_back(key);
+}
+
 }  // namespace
 
 LockRequest LockOwner::make_request(ProgramKind kind, WallTime transaction_time) {
@@ -28,6 +34,11 @@ LockRequest LockOwner::make_request(ProgramKind kind, WallTime transaction_time)
                                              kMaxReservationDuration),
           // The session may be active for one interval after its last renewal.
           .idle_timeout = context_.environment.settings.row_lock_idle_timeout + get_renewal_interval()};
+}
+
+LockRequest LockOwner::make_locking_read_request(WallTime transaction_time) {
+  start_renewals();
+  return make_request(ProgramKind::kLockingRead, transaction_time);
 }
 
 Duration LockOwner::get_renewal_interval() const {
@@ -96,10 +107,21 @@ bool LockOwner::should_reserve_rows(const sql::Statement& statement) const {
                              [&](const auto& conflicting) { return conflicting->text == statement.text; });
 }
 
-std::span<const PageId> LockOwner::get_unreserved_leaves() const {
-  if (conflict_count_ < kConflictCountForLeafReservation || may_have_entry_) return {};
-  return conflicting_leaves_;
+std::optional<LockRequest> LockOwner::make_reservation_request(WallTime transaction_time) {
+  if (conflict_count_ < kConflictCountForLeafReservation || may_have_entry_ ||
+      (conflicting_leaves_.empty() && requested_row_keys_.empty()))
+    return std::nullopt;
+  LockRequest request = make_locking_read_request(transaction_time);
+  request.leaves = conflicting_leaves_;
+  request.row_keys = requested_row_keys_;
+  return request;
 }
+
+bool LockOwner::should_record_rows() const {
+  return conflict_count_ >= kConflictCountForLeafReservation && may_have_entry_;
+}
+
+void LockOwner::record_row(LockKey key) { add_distinct_key(requested_row_keys_, key); }
 
 void LockOwner::record_conflict(WallTime transaction_time, TimePoint start_time,
                                 std::shared_ptr<const sql::Statement> statement,
@@ -109,16 +131,12 @@ void LockOwner::record_conflict(WallTime transaction_time, TimePoint start_time,
     first_attempt_time_ = transaction_time;
     conflicting_statements_.clear();
     conflicting_leaves_.clear();
+    requested_row_keys_.clear();
   }
   ++conflict_count_;
   attempt_duration_ = TimePoint::clock::now() - start_time;
   if (statement && !should_reserve_rows(*statement)) conflicting_statements_.push_back(std::move(statement));
-  for (const PageId leaf : leaves) {
-    if (conflicting_leaves_.size() < RecordingPageAccess::kMaxKeyCount &&
-        std::ranges::count(conflicting_leaves_, leaf) == 0) {
-      conflicting_leaves_.push_back(leaf);
-    }
-  }
+  for (const PageId leaf : leaves) add_distinct_key(conflicting_leaves_, leaf);
   has_new_conflict_ = true;
 }
 

@@ -12,7 +12,8 @@ namespace redoguard {
 class LockOwner {
  public:
   // After this many consecutive failures, the first statement also reserves the leaves on which they
-  // occurred. That covers the transactions that cannot run a locking read.
+  // occurred. That covers the transactions that cannot run a locking read. From then on it also reserves the
+  // rows that the attempts request, since a wait for a row lock can cost a transaction its reservations.
   static constexpr uint32_t kConflictCountForLeafReservation = 2;
   static constexpr Duration kMaxReservationDuration = 2s;
 
@@ -22,6 +23,8 @@ class LockOwner {
   ~LockOwner() { release_locks(); }
 
   [[nodiscard]] LockRequest make_request(ProgramKind kind, WallTime transaction_time = {});
+  // Also starts the renewals.
+  [[nodiscard]] LockRequest make_locking_read_request(WallTime transaction_time);
   // Called before a request that may leave an entry at the coordinator.
   void start_renewals();
   // Tells the coordinator that the session is not idle, if that is due. Returns when it is due again.
@@ -39,8 +42,10 @@ class LockOwner {
   [[nodiscard]] bool needs_confirmation() const;
 
   [[nodiscard]] bool should_reserve_rows(const sql::Statement& statement) const;
-  // Empty unless the transaction should reserve them now.
-  [[nodiscard]] std::span<const PageId> get_unreserved_leaves() const;
+  // A locking read of what the transaction should reserve before its first statement, if anything.
+  [[nodiscard]] std::optional<LockRequest> make_reservation_request(WallTime transaction_time);
+  [[nodiscard]] bool should_record_rows() const;
+  void record_row(LockKey key);
   // Called before end_transaction for a transaction that gets 40001. `statement` may be nullptr.
   void record_conflict(WallTime transaction_time, TimePoint start_time,
                        std::shared_ptr<const sql::Statement> statement, std::span<const PageId> leaves);
@@ -69,6 +74,7 @@ class LockOwner {
   WallTime first_attempt_time_{};
   std::vector<std::shared_ptr<const sql::Statement>> conflicting_statements_;
   std::vector<PageId> conflicting_leaves_;
+  std::vector<LockKey> requested_row_keys_;
 };
 
 }  // namespace redoguard

@@ -4,6 +4,7 @@
 
 #include "common/base/busy_poller.h"
 #include "query/program/accessed_rows.h"
+#include "query/program/program_runner.h"
 #include "query/program/program_submission.h"
 #include "query/program/service_program.h"
 #include "query/session/errors.h"
@@ -43,6 +44,19 @@ std::optional<Bytes> finish_lookup(SessionContext& context, const ProgramBuilder
   }
   context.check_for_cancellation();
   return output;
+}
+
+// Records the existing rows that the statements of `encoded_program` access by their primary keys.
+void record_program_rows(ByteSpan encoded_program, LockOwner& lock_owner) {
+  const std::optional<DecodedProgram> program = decode_program(encoded_program);
+  if (!program) return;
+  const size_t statement_count =
+      std::min<size_t>(program->header.statement_count, RecordingPageAccess::kMaxKeyCount);
+  std::vector<RowAddress> rows;
+  append_row_addresses(*program, program->statements, statement_count, rows);
+  for (const RowAddress& row : std::span(rows).first(statement_count)) {
+    if (row.tree != TreeId{} && !row.is_insert) lock_owner.record_row(get_row_key(row.tree.stamp, row.key));
+  }
 }
 
 // For a program without statements. Returns false if the transaction has lost its locks, and throws after any
@@ -106,6 +120,7 @@ CommitResult ProgramSubmitter::submit_until_granted(LockRequest request, Duratio
         })) {
       return {CommitOutcome::kCancelled, {}, cancellation->what()};
     }
+    if (lock_owner_.should_record_rows()) record_program_rows(commit_request.program.get_span(), lock_owner_);
     CommitResult result = submit_request(std::move(commit_request));
     if (needs_repetition(result)) continue;
     if (!has_status(result, ProgramStatus::kQueued)) {
@@ -136,11 +151,13 @@ CommitResult ProgramSubmitter::submit_commit(ProgramBuilder& builder, WallTime t
 }
 
 std::optional<Bytes> ProgramSubmitter::submit_locking_read(ProgramBuilder& builder, WallTime transaction_time,
-                                                           Duration lock_timeout,
-                                                           std::span<const PageId> leaves) {
-  lock_owner_.start_renewals();
-  LockRequest request = lock_owner_.make_request(ProgramKind::kLockingRead, transaction_time);
-  request.leaves.assign(leaves.begin(), leaves.end());
+                                                           Duration lock_timeout) {
+  return submit_locking_read(builder, transaction_time, lock_timeout,
+                             lock_owner_.make_locking_read_request(transaction_time));
+}
+
+std::optional<Bytes> ProgramSubmitter::submit_locking_read(ProgramBuilder& builder, WallTime transaction_time,
+                                                           Duration lock_timeout, LockRequest request) {
   ProgramSubmission submission(context_.environment.statement_cache, builder, transaction_time,
                                context_.environment.settings.origin, &context_.sequences);
   const auto build_request = [&](const LockRequest& current_request) {
@@ -184,12 +201,12 @@ std::optional<Bytes> ProgramSubmitter::submit_point_lookup(ProgramBuilder& build
   return std::move(result.output);
 }
 
-bool ProgramSubmitter::reserve_leaves(WallTime transaction_time) {
-  const std::span<const PageId> leaves = lock_owner_.get_unreserved_leaves();
-  if (leaves.empty()) return false;
+bool ProgramSubmitter::reserve_for_retry(WallTime transaction_time) {
+  std::optional<LockRequest> request = lock_owner_.make_reservation_request(transaction_time);
+  if (!request) return false;
   ProgramBuilder empty_program(0);
   return submit_locking_read(empty_program, transaction_time, context_.variables.get_values().lock_timeout,
-                             leaves)
+                             std::move(*request))
       .has_value();
 }
 
@@ -203,6 +220,11 @@ CommitResult ProgramSubmitter::submit_lock_request(const LockRequest& request, c
 std::optional<LockRowsResult> ProgramSubmitter::lock_rows(const LockRowsArguments& arguments,
                                                           WallTime transaction_time) {
   lock_owner_.start_renewals();
+  if (arguments.waits && lock_owner_.should_record_rows()) {
+    for (const Lock& lock : list_locks(arguments, 0)) {
+      if (lock.kind == LockKind::kRow) lock_owner_.record_row(lock.key);
+    }
+  }
   const CommitResult result = submit_lock_request(
       lock_owner_.make_request(ProgramKind::kLockRows, transaction_time), encode_value(arguments));
   context_.check_access();

@@ -22,8 +22,7 @@ class ProgramSubmitter {
   // Returns the output, or nullopt if it was refused. `builder` keeps its parameters. Throws 57014 or 55P03
   // if its wait is cancelled.
   [[nodiscard]] std::optional<Bytes> submit_locking_read(ProgramBuilder& builder, WallTime transaction_time,
-                                                         Duration lock_timeout,
-                                                         std::span<const PageId> leaves = {});
+                                                         Duration lock_timeout);
   // Runs a transaction that only reads. Returns the output, or nullopt unless its status is kCompleted.
   // Throws 57014.
   [[nodiscard]] std::optional<Bytes> submit_point_lookup(ProgramBuilder& builder, WallTime transaction_time);
@@ -31,8 +30,8 @@ class ProgramSubmitter {
   // `on_wait` runs before each wait, and returns when it must run again.
   [[nodiscard]] CommitResult submit_request(CommitRequest request,
                                             const std::function<TimePoint()>& on_wait = {});
-  // Returns true if it has reserved leaves. Throws like submit_locking_read.
-  bool reserve_leaves(WallTime transaction_time);
+  // Returns true if it has reserved leaves or rows. Throws like submit_locking_read.
+  bool reserve_for_retry(WallTime transaction_time);
   // Returns nullopt if the transaction has lost its locks. Throws sql::SqlError.
   [[nodiscard]] std::optional<LockRowsResult> lock_rows(const LockRowsArguments& arguments,
                                                         WallTime transaction_time);
@@ -51,6 +50,8 @@ class ProgramSubmitter {
   CommitResult submit_until_granted(LockRequest request, Duration lock_timeout,
                                     const BuildRequest& build_request,
                                     const NeedsRepetition& needs_repetition);
+  std::optional<Bytes> submit_locking_read(ProgramBuilder& builder, WallTime transaction_time,
+                                           Duration lock_timeout, LockRequest request);
   CommitResult submit_lock_request(const LockRequest& request, const Bytes& arguments);
 
   SessionContext& context_;

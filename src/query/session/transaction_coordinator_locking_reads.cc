@@ -313,7 +313,7 @@ void TransactionCoordinator::begin_statement() {
     return;
   }
   std::optional<sql::SqlError> error = capture_statement_error([&] {
-    if (submitter_.reserve_leaves(state.start_time)) transaction.snapshot.release_unpinned_snapshot();
+    if (submitter_.reserve_for_retry(state.start_time)) transaction.snapshot.release_unpinned_snapshot();
   });
   if (error && state.savepoint) {
     postpone_failure(step_position_, *error);
