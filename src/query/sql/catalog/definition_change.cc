@@ -179,7 +179,7 @@ StoredExpression define_parameter_default(const SchemaStatement& statement, cons
     StoredExpression stored;
     store_expression(empty_table, default_text, {ExpressionUse::kDefault, target},
                      {environment.read_timestamp, environment.catalog}, stored);
-    add_literal_offsets(stored, empty_table, target);
+    add_literal_offsets(stored, empty_table, {ExpressionUse::kConversion, target});
     qualify_expression(stored, SearchPath{.schemas = {}});
     return stored;
   };
