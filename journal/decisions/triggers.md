@@ -24,6 +24,9 @@ Only the chosen option of each row was built, so the others have no numbers.
 
 `tests/sql/scripts/triggers.sql` gives the results of PostgreSQL 15 in both protocols, and `pg_dump` moves triggers in both directions.
 
+In one run, eight clients inserted payments on two instances while a third session created a trigger that books each one, and then the primary site was killed.
+After the failover there were 7,633 payments, of which 2,508 had been acknowledged before the trigger, and 5,125 audit rows from a second, nested trigger.
+
 ## What failed
 
 - A referential action ran without its caller, so a trigger below it would have had the session's role, the default search path, no random seed and a fresh stack limit.

@@ -1,5 +1,6 @@
 -- One statement per line, then the text that its 0A000 error must contain.
-SELECT a INTO sample2 FROM sample -- INTO
+SELECT a INTO sample2 FROM sample UNION SELECT 1 -- INTO
+CREATE MATERIALIZED VIEW sample2 AS TABLE sample -- MATERIALIZED VIEW
 SELECT a FROM sample WHERE a = ANY ('{{1}}') -- multidimensional
 SELECT a FROM sample WHERE b LIKE ANY ('{x}') -- ANY
 SELECT b COLLATE "en_US" FROM sample -- collation

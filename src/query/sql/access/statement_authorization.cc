@@ -32,6 +32,9 @@ class StatementAuthorizer {
       case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
         check_new_name(get_relation_name(*node.create_table_as_stmt->into->rel));
         return true;
+      case PG_QUERY__NODE__NODE_SELECT_STMT:  // With INTO.
+        check_new_name(get_relation_name(*node.select_stmt->into_clause->rel));
+        return true;
       case PG_QUERY__NODE__NODE_VIEW_STMT:
         check_view(*node.view_stmt);
         return true;
@@ -110,9 +113,12 @@ class StatementAuthorizer {
     }
   }
 
-  // A schema statement evaluates defaults, USING and bounds without a plan. The query of a view has one.
+  // A schema statement evaluates defaults, USING and bounds without a plan. A query has one.
   void check_sequence_uses(const Node& node) {
-    if (node.node_case == PG_QUERY__NODE__NODE_VIEW_STMT) return;
+    if (node.node_case == PG_QUERY__NODE__NODE_VIEW_STMT ||
+        node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT ||
+        node.node_case == PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT)
+      return;
     visit_nodes(node.base, [this](const Node& inner) {
       if (inner.node_case == PG_QUERY__NODE__NODE_FUNC_CALL) check_sequence_call(*inner.func_call);
       if (inner.node_case == PG_QUERY__NODE__NODE_COLUMN_DEF && inner.column_def->type_name != nullptr)

@@ -170,5 +170,10 @@ uint64_t execute_insert(Execution& execution, const InsertPlan& insert, ByteSpan
 uint64_t execute_precomputed_insert(Execution& execution, const InsertPlan& insert, ByteSpan rows,
                                     RowSink& sink);
 uint64_t execute_modification(Execution& execution, const ModifyPlan& modify, RowSink& sink);
+// For PlanBody::created_table. Returns nullptr if the table gets no rows.
+[[nodiscard]] const Table* create_result_table(Execution& execution);
+// Inserts the rows that `run_query` passes to its sink into `table`, which is not one of the plan.
+uint64_t insert_result_rows(Execution& execution, const Table& table,
+                            absl::FunctionRef<void(RowSink&)> run_query);
 
 }  // namespace redoguard::sql

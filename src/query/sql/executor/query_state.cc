@@ -82,7 +82,8 @@ size_t QueryState::add_partition(const Table& partition, size_t parent_index) {
   }
   partitions_.push_back(std::make_unique<OpenPartition>(
       OpenPartition{&partition, {execution_.buffers.large_values, partition.tree}}));
-  changed_rows_.push_back(changed_rows_[parent_index] != nullptr ? std::make_unique<ChangedRows>() : nullptr);
+  const bool retains_rows = parent_index != SIZE_MAX && changed_rows_[parent_index] != nullptr;
+  changed_rows_.push_back(retains_rows ? std::make_unique<ChangedRows>() : nullptr);
   return entry->second;
 }
 

@@ -44,7 +44,7 @@ class QueryState final : ExternalEvaluator {
   // Throws 54001 if the operators have used too much of the stack.
   void check_stack_depth() const;
   // The partitions that the statement has opened follow PlanBody::tables. Returns the index of `partition`,
-  // which must outlive this object.
+  // which must outlive this object. `parent_index` is SIZE_MAX for a table that the statement has created.
   size_t add_partition(const Table& partition, size_t parent_index);
   [[nodiscard]] const Table& get_table(size_t table_index) const {
     return table_index < loaders_.size() ? *execution_.body.tables[table_index].table

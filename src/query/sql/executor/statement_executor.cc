@@ -89,6 +89,12 @@ uint64_t execute_compound_statement(Execution& execution, ByteSpan copy_batch, R
     run_function(execution, execution.body.functions[0], {}, [](std::span<const Value> /*values*/) {});
     return 0;
   }
+  if (execution.body.created_table) {
+    const Table* table = create_result_table(execution);
+    if (table == nullptr) return 0;
+    return insert_result_rows(execution, *table,
+                              [&](RowSink& table_sink) { execute_with_writes(execution, {}, table_sink); });
+  }
   if (mode == ExplainMode::kNone) {
     const uint64_t row_count = execute_with_writes(execution, copy_batch, sink);
     // The row count of a schema change would identify a pending change.

@@ -736,6 +736,32 @@ class PartitionWriter {
   Bytes partition_key_;
 };
 
+// Inserts each row of a query into a table without defaults, keys and triggers.
+class InsertingSink final : public RowSink {
+ public:
+  InsertingSink(Execution& execution, const Table& table)
+      : execution_(execution),
+        insert_{{&table, execution.query->add_partition(table, SIZE_MAX)}},
+        writer_(execution, insert_.target, *this) {}
+
+  void write_row(std::span<const Value> values) override {
+    ExecutionBuffers& buffers = execution_.buffers;
+    buffers.row_arena.release_memory();
+    execution_.add_cost(WorkMeter::kRowCost + values.size() * WorkMeter::kOperandCost);
+    std::ranges::transform(values, buffers.new_row.begin(),
+                           [&buffers](Value value) { return detach_value(value, buffers.row_arena); });
+    writer_.insert_row(insert_,
+                       check_and_encode_row(execution_, writer_.get_table(), buffers.new_row.data()));
+  }
+
+  [[nodiscard]] uint64_t get_row_count() const { return writer_.get_row_count(); }
+
+ private:
+  Execution& execution_;
+  const InsertPlan insert_;
+  RowWriter writer_;
+};
+
 uint64_t insert_all_rows(Execution& execution, const InsertPlan& insert, ByteSpan copy_batch, RowSink& sink) {
   if (insert.target.table->partition_key) {
     PartitionWriter writer(execution, insert.target, sink, &insert, nullptr);
@@ -801,6 +827,13 @@ uint64_t execute_insert(Execution& execution, const InsertPlan& insert, ByteSpan
   const auto write_rows = [&] { return insert_all_rows(execution, insert, copy_batch, sink); };
   return insert.target.triggers.empty() ? write_rows()
                                         : write_with_statement_triggers(execution, insert.target, write_rows);
+}
+
+uint64_t insert_result_rows(Execution& execution, const Table& table,
+                            absl::FunctionRef<void(RowSink&)> run_query) {
+  InsertingSink sink(execution, table);
+  run_query(sink);
+  return sink.get_row_count();
 }
 
 uint64_t execute_precomputed_insert(Execution& execution, const InsertPlan& insert, ByteSpan rows,

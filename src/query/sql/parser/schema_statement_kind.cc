@@ -52,6 +52,14 @@ Statement classify_schema_statement(const Node& node) {
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_CREATE_STMT:
       return make_schema_statement(StatementKind::kCreateTable, "CREATE TABLE");
+    case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
+      if (node.create_table_as_stmt->objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE)
+        throw_unsupported("CREATE MATERIALIZED VIEW");
+      return make_schema_statement(
+          StatementKind::kCreateTable,
+          node.create_table_as_stmt->into->skip_data != 0 ? "CREATE TABLE AS" : "SELECT");
+    case PG_QUERY__NODE__NODE_SELECT_STMT:  // With INTO.
+      return make_schema_statement(StatementKind::kCreateTable, "SELECT");
     case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
       return classify_alter_table(*node.alter_table_stmt);
     case PG_QUERY__NODE__NODE_RENAME_STMT:

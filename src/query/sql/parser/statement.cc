@@ -210,6 +210,8 @@ void check_typed_literal(const Node& node, std::span<const TypeId> literal_types
 }
 
 Statement classify_statement(const Node& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT && node.select_stmt->into_clause != nullptr)
+    return classify_schema_statement(node);
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_SELECT_STMT:
     case PG_QUERY__NODE__NODE_INSERT_STMT:

@@ -59,9 +59,10 @@ void plan_call_arguments(Planner& planner) {
   auto* query = std::get_if<QueryPlan>(&body.operation);
   std::vector<Expression*> expressions;
   size_t call_candidate_count = 0;
-  if (query == nullptr || planner.binder.is_in_routine() || plan.uses_session_functions ||
-      planner.binder.assigns_sequences() || body.explain_mode != ExplainMode::kNone ||
-      !body.subqueries.empty() || !planner.binder.with_items.empty() ||
+  if (query == nullptr || body.created_table || planner.binder.is_in_routine() ||
+      plan.uses_session_functions || planner.binder.assigns_sequences() ||
+      body.explain_mode != ExplainMode::kNone || !body.subqueries.empty() ||
+      !planner.binder.with_items.empty() ||
       !list_unconditional_expressions(query->root, expressions, call_candidate_count))
     return;
   const std::span candidates = std::span(expressions).first(call_candidate_count);

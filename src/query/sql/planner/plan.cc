@@ -59,8 +59,12 @@ void plan_command(Planner& planner, const Node& node, std::string_view text) {
   StatementKind& kind = planner.plan.kind;
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_SELECT_STMT:
+      if (node.select_stmt->into_clause != nullptr) return plan_table_creation(planner, node);
       kind = StatementKind::kSelect;
       plan_select(planner, *node.select_stmt);
+      break;
+    case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
+      plan_table_creation(planner, node);
       break;
     case PG_QUERY__NODE__NODE_INSERT_STMT:
       kind = StatementKind::kInsert;

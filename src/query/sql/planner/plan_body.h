@@ -98,6 +98,14 @@ struct SchemaPlan {
   std::string text;
 };
 
+// The table of CREATE TABLE AS or SELECT INTO, which gets the rows of PlanBody::operation.
+struct CreatedTable {
+  QualifiedName name;
+  std::vector<ResultColumn> columns;
+  bool is_conditional = false;  // IF NOT EXISTS.
+  bool skips_rows = false;      // WITH NO DATA.
+};
+
 enum class CopyHeader : uint8_t { kNone, kPresent, kMatch };
 
 struct CopyOptions {
@@ -131,8 +139,9 @@ struct PlanBody {
   std::vector<SystemOperation> system_operations;
   std::deque<StoredFunction> functions;         // Likewise, for the stored calls. That of DO is the only one.
   std::shared_ptr<RoutineCache> routine_cache;  // If it can run a function, also through a trigger.
-  std::string search_path_prefix;               // For the triggers that its referential actions fire.
-  std::vector<EnumType> enum_types;             // Those that it may pass to a routine, or return to one.
+  std::string search_path_prefix;  // For `created_table`, and the triggers of referential actions.
+  std::optional<CreatedTable> created_table;
+  std::vector<EnumType> enum_types;  // Those that it may pass to a routine, or return to one.
   bool is_anonymous_block = false;
   // A function has gained an effect since the session classified the statement.
   bool has_unexpected_effect = false;

@@ -87,6 +87,9 @@ void plan_table_scan(Planner& planner, Source source, std::span<const size_t> co
 void describe_write_privileges(AccessCollector& access, const InsertPlan& insert);
 void describe_write_privileges(AccessCollector& access, const ModifyPlan& modify);
 
+// In creation_planner.cc. `node` is a CREATE TABLE AS or a SELECT INTO.
+void plan_table_creation(Planner& planner, const Node& node);
+
 // In trigger_planner.cc. These set WriteTarget::triggers, before finish_binding.
 void plan_triggers(Planner& planner, InsertPlan& insert);
 void plan_triggers(Planner& planner, ModifyPlan& modify);

@@ -339,7 +339,7 @@ void RoutineFrame::check_permission(const Plan& plan) const {
   if (plan.kind < StatementKind::kCreateTable || plan.body->is_anonymous_block) return;
   // A running scan would lose its tree.
   for (const Execution* execution = &caller_; execution != nullptr; execution = execution->caller) {
-    if (!execution->body.tables.empty() || execution->is_firing_trigger ||
+    if (!execution->body.tables.empty() || execution->is_firing_trigger || execution->body.created_table ||
         root_plan_.kind < StatementKind::kCreateTable)
       throw_unsupported("a schema change by a function in this statement");
   }
