@@ -46,6 +46,20 @@ The run that takes the locks records hashes of the rows that `SKIP LOCKED` got a
 
 The first test of a function showed that `SELECT INTO` read a second row to avoid an exception, and so hid a job from the other workers. It now stops at the first row if the plan tries locks.
 
+On a machine with a load average of about 200, the ledger passed at 300 payments/s with five times its share of workers and no retry. Twelve workers on four instances drained
+60,000 rows, 100 to 3,000 at a time, without an error or a repeated row.
+
+## Advisory locks
+
+| Option | Verdict |
+|---|---|
+| Send every program with an advisory lock to the coordinator | While instances disagree about the coordinator, two of them could grant one lock. Only pages carry announcements |
+| **Lock an absent key of the catalog tree, and read its leaf** | Chosen. Exclusion, deadlocks, savepoints and loss are those of rows, and a `try` is a decision like `SKIP LOCKED`. All keys share one leaf, so their transactions do not scale over instances |
+| Session-level locks under the transaction's owner | Not built. `ROLLBACK` releases without waiting, which is safe only because the next transaction has another owner |
+| Session-level locks under a second owner | Not built. Every commit and every step of a schema change would have to confirm that owner, and deadlock detection would have to join the two |
+
+A session-level lock that a membership change drops silently is worse than 0A000, so those functions are refused.
+
 ## Unique keys
 
 An upsert through a secondary index locked only its new primary key, and a duplicate failed before it asked for any lock. Using the row's lock for duplicates

@@ -96,6 +96,26 @@ def test_skip_locked_and_nowait_as_in_postgresql(shared_cluster: Cluster, postgr
         assert list_available_rows(holder, worker) == expected_results
 
 
+def test_advisory_lock_is_exclusive_across_instances(shared_cluster: Cluster) -> None:
+    instances = ["a.1", "a.2", "a.3", "a.4"]
+
+    def increment_counter(instance: str, column: str) -> None:
+        with shared_cluster.connect(instance) as connection, shared_cluster.connect("a.4") as prober:
+            for _ in range(5):
+                with connection.transaction():
+                    connection.execute(f"SELECT pg_advisory_xact_lock(%s), {column}", [7])
+                    assert prober.execute("SELECT pg_try_advisory_xact_lock_shared(7)").fetchone() == (False,)
+                    row = connection.execute(f"SELECT value, {column} FROM guarded_counter").fetchall()[0]
+                    connection.execute("UPDATE guarded_counter SET value = %s", [row[0] + 1])
+
+    with shared_cluster.connect() as connection, ThreadPoolExecutor(len(instances)) as pool:
+        connection.execute("CREATE TABLE guarded_counter (value int); INSERT INTO guarded_counter VALUES (0)")
+        # A session function makes the transaction run on a snapshot. No transaction may get 40001.
+        list(pool.map(increment_counter, instances, itertools.cycle(["1", "current_user"])))
+        assert connection.execute("SELECT value FROM guarded_counter").fetchone() == (5 * len(instances),)
+        connection.execute("DROP TABLE guarded_counter")
+
+
 def test_locks_on_many_rows_block_writers_on_another_instance(shared_cluster: Cluster) -> None:
     with shared_cluster.connect("a.2") as holder, shared_cluster.connect("a.3") as waiter:
         holder.execute("CREATE TABLE locked_rows (id int PRIMARY KEY, value int)")

@@ -249,5 +249,80 @@ TEST_P(SkipLockedTest, OtherClauseOfTheStatementStillWaits) {
   EXPECT_EQ(worker.read_responses(), "T(id) D(15) C(SELECT 1) Z(T)");
 }
 
+using AdvisoryLockTest = SkipLockedTest;
+
+INSTANTIATE_TEST_SUITE_P(BothPaths, AdvisoryLockTest, testing::Bool());
+
+TEST_P(AdvisoryLockTest, WaiterSeesTheCommitOfThePreviousOwner) {
+  const std::string lock = "SELECT pg_advisory_xact_lock(7)";
+  for (const char* expected_rank : {"-10", "-9"}) {
+    WireClient holder = begin_transaction();
+    WireClient waiter = begin_transaction();
+    EXPECT_EQ(holder.run_query(lock), "T(pg_advisory_xact_lock) D() C(SELECT 1) Z(T)");
+    const uint64_t suspension_count = engine_.get_counters().suspension_count;
+    waiter.send_bytes(make_query(lock));
+    wait_until([&] { return engine_.get_counters().suspension_count > suspension_count; });
+    EXPECT_EQ(fetch_rows(holder, "UPDATE jobs SET rank = rank + 1 WHERE id = 11; COMMIT"), "");
+    EXPECT_THAT(waiter.read_responses(), EndsWith("C(SELECT 1) Z(T)"));
+    EXPECT_EQ(fetch_rows(waiter, "SELECT rank FROM jobs WHERE id = 11"), expected_rank);
+    expect_commit(waiter);
+  }
+}
+
+TEST_P(AdvisoryLockTest, TransactionOfOneRoundTripWaits) {
+  EXPECT_EQ(fetch_committed_rows("CREATE FUNCTION read_rank() RETURNS int LANGUAGE plpgsql AS $$ BEGIN "
+                                 "PERFORM pg_advisory_xact_lock(1, 2);"
+                                 "RETURN (SELECT rank FROM jobs WHERE id = 11); END $$"),
+            "");
+  WireClient holder = begin_transaction();
+  EXPECT_EQ(fetch_rows(holder, "SELECT read_rank()"), "-11");
+  WireClient waiter = connect_client();
+  waiter.send_bytes(make_query("SELECT read_rank()"));
+  wait_until([&] { return engine_.get_counters().suspension_count > 0; });
+  EXPECT_EQ(fetch_rows(holder, "UPDATE jobs SET rank = 5 WHERE id = 11; COMMIT"), "");
+  EXPECT_EQ(waiter.read_responses(), "T(read_rank) D(5) C(SELECT 1) Z(I)");
+}
+
+TEST_P(AdvisoryLockTest, AttemptKeepsItsResultAtCommit) {
+  const std::string attempts =
+      "SELECT pg_try_advisory_xact_lock(1) UNION ALL SELECT pg_try_advisory_xact_lock_shared(1) UNION ALL "
+      "SELECT pg_try_advisory_xact_lock(0, 1) UNION ALL SELECT pg_try_advisory_xact_lock_shared(2)";
+  WireClient holder = begin_transaction();
+  holder.run_query("SELECT pg_advisory_xact_lock_shared(1), pg_advisory_xact_lock(2)");
+  EXPECT_EQ(fetch_committed_rows(attempts), "f t t f");
+  WireClient worker = begin_transaction();
+  EXPECT_EQ(fetch_rows(worker, attempts), "f t t f");
+  holder.run_query("COMMIT");
+  EXPECT_EQ(fetch_committed_rows(attempts), "f t f t");
+  expect_commit(worker);
+  EXPECT_EQ(fetch_committed_rows(attempts), "t t t t");
+  EXPECT_EQ(engine_.get_counters().suspension_count, 0);
+}
+
+TEST_P(AdvisoryLockTest, ConditionOfAWriteTakesLocksUntilRollbackTo) {
+  const std::string update =
+      "UPDATE jobs SET rank = 0 WHERE id < 14 AND pg_try_advisory_xact_lock(id) RETURNING id";
+  WireClient holder = begin_transaction();
+  holder.run_query("SELECT pg_advisory_xact_lock(11); SAVEPOINT locked; SELECT pg_advisory_xact_lock(12)");
+  EXPECT_EQ(fetch_committed_rows(update), "13");
+  holder.run_query("ROLLBACK TO locked");
+  EXPECT_EQ(fetch_committed_rows(update), "12 13");
+}
+
+TEST_P(AdvisoryLockTest, MigrationWhoseLockIsLostDoesNotCommit) {
+  settings_.session.row_lock_idle_timeout = 1s;
+  restart_server();
+  WireClient holder = begin_transaction();
+  EXPECT_THAT(holder.run_query("SELECT pg_advisory_xact_lock(1); CREATE TABLE versions (id int)"),
+              EndsWith("Z(T)"));
+  WireClient waiter = begin_transaction();
+  waiter.send_bytes(make_query("SELECT pg_advisory_xact_lock(1)"));
+  wait_until([&] { return engine_.get_counters().suspension_count > 0; });
+  engine_.advance_time(1100ms);
+  EXPECT_THAT(waiter.read_responses(), EndsWith("C(SELECT 1) Z(T)"));
+  EXPECT_EQ(fetch_rows(holder, "COMMIT"), "40001");
+  EXPECT_EQ(fetch_rows(waiter, "CREATE TABLE versions (id int); COMMIT"), "");
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -20,6 +20,12 @@ const TreeId* find_key_tree(const sql::TableRecord& table, const LockRowsArgumen
 
 Bytes digest_rows(const LockRowsArguments& arguments, const RunContext& run) {
   TreeStore store(run);
+  if (arguments.tree == kCatalogTree) {
+    // Advisory locks have no rows, but need the leaves of their keys.
+    for (const LockRowsArguments::Row& row : arguments.rows)
+      std::ignore = store.find_value(kCatalogTree, row.key);
+    return {};
+  }
   const std::optional<sql::TableRecord> record = sql::find_table_record(store, arguments.table_name);
   if (!record || record->tree != arguments.tree) return {};
   ResultDigest digest;

@@ -78,6 +78,11 @@ std::optional<sql::TableRecord> find_committed_table(const Transaction& transact
                                                      const RunContext& unchanged_run, RowList& rows,
                                                      RowList::Group& group) {
   const sql::Table& locked_table = group.table;
+  if (locked_table.tree == kCatalogTree) {
+    sql::TableRecord advisory_locks{.tree = kCatalogTree};
+    advisory_locks.definition.name = locked_table.name;
+    return advisory_locks;
+  }
   TreeStore store(unchanged_run);
   std::optional<sql::TableRecord> table = sql::find_table_record(store, locked_table.name);
   if (table && table->tree == locked_table.tree) return table;
@@ -121,6 +126,8 @@ std::optional<SnapshotLockOutcome> lock_listed_rows(Transaction& transaction, Pr
       if (result->digest != digest_rows(batch, pages->get_context()))
         outcome = SnapshotLockOutcome::kOutdated;
     }
+    if (outcome == SnapshotLockOutcome::kLocked && group.table.tree == kCatalogTree)
+      outcome = SnapshotLockOutcome::kLockedAfterSnapshot;
     // On a newer snapshot the statement may choose other rows, and then need none of the remaining locks.
     if (outcome == SnapshotLockOutcome::kOutdated && group.phase == RowList::Phase::kTriedRows) break;
   }

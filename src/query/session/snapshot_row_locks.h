@@ -6,7 +6,9 @@
 namespace redoguard {
 
 enum class SnapshotLockOutcome : uint8_t {
-  kLocked,    // The snapshot has the current version of each row.
+  kLocked,  // The snapshot has the current version of each row.
+  // Like kLocked, but the snapshot may precede the commit of the previous owner of an advisory lock.
+  kLockedAfterSnapshot,
   kOutdated,  // All rows are locked, but one has changed since the snapshot.
   kLockLost,
 };

@@ -212,6 +212,7 @@ void TransactionCoordinator::lock_rows(LoggedStatement& statement) {
     return;
   if (statement.plan->random_call_count > 0) transaction.program.assign_random_seed(statement);
   const bool is_snapshot_replaceable = can_replace_snapshot();
+  bool may_advance_snapshot = is_snapshot_replaceable;
   while (true) {
     // A transaction that cannot commit must fail before its client acts on the locked rows.
     const SnapshotLockOutcome outcome =
@@ -219,6 +220,8 @@ void TransactionCoordinator::lock_rows(LoggedStatement& statement) {
             ? SnapshotLockOutcome::kOutdated
             : lock_snapshot_rows(context_, transaction, submitter_, statement);
     if (outcome == SnapshotLockOutcome::kLocked) return;
+    if (outcome == SnapshotLockOutcome::kLockedAfterSnapshot && !std::exchange(may_advance_snapshot, false))
+      return;
     if (outcome == SnapshotLockOutcome::kLockLost) fail_statement(make_lock_loss_error());
     if (!is_snapshot_replaceable) fail_statement(make_serialization_failure());
     replace_snapshot();

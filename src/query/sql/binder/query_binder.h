@@ -122,6 +122,7 @@ class QueryBinder final : public CatalogBinder {
   std::string search_path_prefix;
   std::deque<StoredFunction> functions;  // Indexed by the `integer` of their calls.
   CallEffect call_effect = CallEffect::kNone;
+  bool takes_advisory_locks = false;
   std::deque<Subquery> subqueries;  // Indexed by the `integer` of their expressions.
   std::deque<WithItem> with_items;
 
@@ -216,6 +217,7 @@ class QueryBinder final : public CatalogBinder {
   Type use_parameter_type(const FunctionParameter& parameter);
   // These two return nothing, and bind nothing, unless the function is stored.
   [[gnu::noinline]] std::optional<Expression> bind_stored_call(const PgQuery__FuncCall& node);
+  [[gnu::noinline]] Expression bind_advisory_lock(const PgQuery__FuncCall& node, size_t function_index);
   bool bind_stored_source(const PgQuery__RangeFunction& node, Source& source);
 
   BindingHost& host_;

@@ -118,9 +118,33 @@ Expression QueryBinder::bind_call(const Node& node) {
       throw_unsupported(fmt::format("the function {}, which returns a set or a row, outside FROM", name));
     return std::move(*stored_call);
   }
+  if (const std::optional<size_t> index = find_advisory_lock_function(call))
+    return bind_advisory_lock(call, *index);
   Expression result = CatalogBinder::bind_typed_node(node);
   if (!result.is_invariant && has_random_call(result)) ++volatile_count_;
   return result;
+}
+
+Expression QueryBinder::bind_advisory_lock(const PgQuery__FuncCall& node, size_t function_index) {
+  require_only_fields(node.base, {"funcname", "args", "funcformat"});
+  const std::string_view name = get_builtin_name({node.funcname, node.n_funcname});
+  std::vector<Expression> arguments = bind_function_arguments(name, {node.args, node.n_args});
+  const TypeId key_type = arguments.size() == 1 ? TypeId::kBigint : TypeId::kInteger;
+  const auto is_key = [key_type](const Expression& argument) {
+    return argument.type.id == TypeId::kUnknown ||
+           is_castable(argument.type.id, key_type, CastContext::kImplicit);
+  };
+  if (arguments.empty() || arguments.size() > 2 || !std::ranges::all_of(arguments, is_key))
+    throw_error(sqlstate::kUndefinedFunction, "function {} does not exist", describe_call(name, arguments));
+  for (Expression& argument : arguments)
+    argument = coercer_.coerce_expression(std::move(argument), {key_type});
+  const Type type{kAdvisoryLockFunctions[function_index].waits ? TypeId::kText : TypeId::kBoolean};
+  Expression call = make_operation(ExpressionKind::kExternal, type, std::move(arguments), TypeId::kUnknown,
+                                   static_cast<int64_t>(function_index));
+  call.bytes = kAdvisoryLockMarker;
+  takes_advisory_locks = true;
+  ++volatile_count_;
+  return mark_volatile(std::move(call));
 }
 
 std::vector<Expression> QueryBinder::bind_arguments(NodeList nodes) {

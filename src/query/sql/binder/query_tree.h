@@ -229,6 +229,8 @@ struct Subquery {
 }
 // The name of the kExternal expression that calls a stored function.
 inline constexpr std::string_view kStoredCallMarker = "CALL";
+// Likewise for an advisory lock. The `integer` of the expression indexes kAdvisoryLockFunctions.
+inline constexpr std::string_view kAdvisoryLockMarker = "LOCK";
 
 [[nodiscard]] bool has_subquery(const Expression& expression);
 

@@ -1,5 +1,6 @@
 #include "query/sql/executor/query_state.h"
 
+#include "query/sql/executor/advisory_locks.h"
 #include "query/sql/routine/routine_frame.h"
 
 namespace redoguard::sql {
@@ -99,6 +100,7 @@ Value QueryState::evaluate_external(const Expression& expression, const Evaluato
   std::vector<Value> arguments;
   for (const Expression& argument : expression.arguments)
     execution_.add_cost(arguments.emplace_back(evaluator.evaluate_expression(argument)).get_size());
+  if (expression.bytes == kAdvisoryLockMarker) return take_advisory_lock(execution_, expression, arguments);
   SystemExecution system_execution = make_system_execution(evaluator.arena);
   return execution_.body.system_operations[expression.integer](system_execution, arguments);
 }

@@ -4,6 +4,8 @@
 #include <absl/strings/escaping.h>
 #include <openssl/evp.h>
 
+#include <bit>
+
 #include "query/sql/functions/function_registry.h"
 #include "query/sql/types/floating_point.h"
 #include "query/sql/types/text.h"
@@ -139,9 +141,35 @@ Value call_random_bytes(const Call& call) {
   return call.arena.copy_bytes(ByteSpan(bytes).substr(0, size));
 }
 
+// Bob Jenkins's lookup3, with PostgreSQL's seed. Applications derive the keys of advisory locks from it.
+Value call_hashtext(const Call& call) {
+  constexpr size_t kBlockSize = 12;
+  ByteSpan bytes = call.get_bytes(0);
+  add_current_cost(bytes.size());
+  std::array<uint32_t, 3> state{};
+  state.fill(0x9e3779b9 + 3923095 + static_cast<uint32_t>(bytes.size()));
+  const auto add_block = [&state](ByteSpan block, int last_word_shift) {
+    std::array<uint32_t, 3> words{};
+    block.copy(reinterpret_cast<char*>(words.data()), kBlockSize);
+    words[2] <<= last_word_shift;
+    for (size_t index = 0; index < state.size(); ++index) state[index] += words[index];
+  };
+  while (bytes.size() >= kBlockSize) {
+    add_block(take_bytes(bytes, kBlockSize), 0);
+    for (const int rotation : {4, 6, 8, 16, 19, 4}) {
+      state = {state[1], state[2] + state[1], (state[0] - state[2]) ^ std::rotl(state[2], rotation)};
+    }
+  }
+  add_block(bytes, 8);
+  for (const int rotation : {14, 11, 25, 16, 4, 14, 24})
+    state = {state[1], (state[2] ^ state[1]) - std::rotl(state[1], rotation), state[0]};
+  return Value::make_integer(static_cast<int32_t>(state[1]));
+}
+
 constexpr auto kBinaryFunctions = std::to_array<FunctionDefinition>({
     {"md5(text) text", call_md5},
     {"md5(bytea) text", call_md5},
+    {"hashtext(text) int4", call_hashtext},
     {"sha224(bytea) bytea", call_hash<EVP_sha224>},
     {"sha256(bytea) bytea", call_hash<EVP_sha256>},
     {"sha384(bytea) bytea", call_hash<EVP_sha384>},

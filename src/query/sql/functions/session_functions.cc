@@ -12,7 +12,7 @@ Value make_size(size_t size) { return Value::make_integer(static_cast<int64_t>(s
 Value call_version(const Call& /*call*/) {
   return Value::make_bytes("PostgreSQL 15.0 (RedoGuard " REDOGUARD_VERSION ")");
 }
-// Connection pools call it. No session has an advisory lock.
+// Connection pools call it. It does not release the advisory locks of a transaction, and no others exist.
 Value call_advisory_unlock_all(const Call& /*call*/) { return Value::make_bytes(""); }
 
 SessionFunctions& get_session(const Call& call) {

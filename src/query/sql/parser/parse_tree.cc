@@ -272,11 +272,20 @@ void visit_nodes(const ProtobufCMessage& message, absl::FunctionRef<void(const N
   }
 }
 
+std::optional<size_t> find_advisory_lock_function(const PgQuery__FuncCall& call) {
+  const auto* function = std::ranges::find(
+      kAdvisoryLockFunctions, get_string(*call.funcname[call.n_funcname - 1]), &AdvisoryLockFunction::name);
+  if (function == kAdvisoryLockFunctions.end()) return std::nullopt;
+  return function - kAdvisoryLockFunctions.begin();
+}
+
 bool has_locking_clause(const Node& statement) {
   bool has_clause = false;
   visit_nodes(statement.base, [&has_clause](const Node& node) {
     has_clause |= node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT &&
                   node.select_stmt->n_locking_clause > 0 && node.select_stmt->n_from_clause > 0;
+    has_clause |=
+        node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && find_advisory_lock_function(*node.func_call);
   });
   return has_clause;
 }

@@ -44,7 +44,21 @@ void require_only_fields(const ProtobufCMessage& message,
                          std::initializer_list<std::string_view> handled_fields);
 // Calls `visit_node` for each Node in `message`, at any depth.
 void visit_nodes(const ProtobufCMessage& message, absl::FunctionRef<void(const Node&)> visit_node);
-// Whether `statement` has a locking clause with a FROM, at any depth.
+
+struct AdvisoryLockFunction {
+  std::string_view name;
+  bool waits = true;
+  bool is_shared = false;
+};
+inline constexpr std::array<AdvisoryLockFunction, 4> kAdvisoryLockFunctions{{
+    {"pg_advisory_xact_lock", true, false},
+    {"pg_advisory_xact_lock_shared", true, true},
+    {"pg_try_advisory_xact_lock", false, false},
+    {"pg_try_advisory_xact_lock_shared", false, true},
+}};
+// Returns its index in kAdvisoryLockFunctions.
+[[nodiscard]] std::optional<size_t> find_advisory_lock_function(const PgQuery__FuncCall& call);
+// Whether `statement` has a locking clause with a FROM, or takes an advisory lock, at any depth.
 [[nodiscard]] bool has_locking_clause(const Node& statement);
 // Whether the EXPLAIN `node` runs its statement. Throws for an option outside the subset.
 [[nodiscard]] bool has_analyze_option(const PgQuery__ExplainStmt& node);

@@ -148,7 +148,7 @@ struct PlanBody {
   size_t register_count = 0;
   size_t node_count = 0;
   bool has_range_scan = false;
-  bool tries_locks = false;  // It has SKIP LOCKED or NOWAIT.
+  bool tries_locks = false;  // It has SKIP LOCKED, NOWAIT or an advisory lock.
   ExplainMode explain_mode = ExplainMode::kNone;
   // Folded in order before the first row, into the slots that follow the parameters. One that is not
   // immutable is here only for the errors of its constants.

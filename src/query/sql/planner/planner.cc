@@ -201,6 +201,10 @@ void Planner::finish_planning() {
   plan.is_simple &= binder.subqueries.empty() && binder.with_items.empty() &&
                     body.system_operations.empty() && body.explain_mode == ExplainMode::kNone;
   plan.reads_table |= binder.reads_schema();
+  if (binder.takes_advisory_locks) {
+    plan.is_simple = false;
+    plan.reads_table = body.tries_locks = true;
+  }
   if (!binder.functions.empty() || binder.is_in_routine()) body.enum_types = binder.get_enum_types();
   if (!binder.functions.empty() || fires_triggers) {
     for (const StoredFunction& function : binder.functions)

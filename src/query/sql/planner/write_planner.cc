@@ -96,7 +96,8 @@ void plan_modification(Planner& planner, ModifyPlan& modify, Query& query) {
   const bool uses_partition_list = table.partition_key || (table.partition && table.partition->is_default);
   const bool is_simple = !uses_partition_list && query.sources.size() == 1 &&
                          planner.binder.subqueries.empty() && planner.binder.with_items.empty() &&
-                         planner.binder.functions.empty() && !planner.fires_triggers;
+                         planner.binder.functions.empty() && !planner.fires_triggers &&
+                         !planner.binder.takes_advisory_locks;
   for (size_t position = 0; modify.update && position < modify.update->assignments.size(); ++position)
     prepare_value(planner, modify.update->assignments[position].second);
   for (Expression& expression : modify.target.returning) prepare_value(planner, expression);
