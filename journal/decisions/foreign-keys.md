@@ -11,9 +11,15 @@ length needs no stack. A key is violated if some child has it and no parent does
 | Find or change the children | A generated statement | It gets index choice, constraints, indexes and redo annotations from the ordinary path |
 | Deferred keys | Only those that fail at the end of their statement are kept, by the run that commits | Applications that defer every key rarely violate one |
 
+## SET CONSTRAINTS
+
+At first it only ran the pending checks, and left every key in its declared mode, which differed from PostgreSQL. The plan was a logged statement that changes no row. But a statement runs on a snapshot,
+on accessed rows and on a writer, and each would have had to track that state through savepoints. Instead each statement carries the encoded modes, as it does its role, and `ROLLBACK TO` restores one pointer.
+A commit repeats the pending checks before the first write whose modes differ. A foreign key has no stable identifier, so a mode is kept by schema and name, and `DROP CONSTRAINT` removes it:
+Django sets a key immediate, drops it, and may add it again as deferred.
+
 ## Open
 
 - The lookup of a parent counts for placement like any other read. Ledgers that reference one small table therefore commit on one instance. The plan is a cache of parent keys
   on each instance, which a delete or a key change invalidates through the guard pages, as a schema change does.
-- `SET CONSTRAINTS` needs a statement that is logged for the commit but changes no row.
 - PostgreSQL's `FOR KEY SHARE` lock on the parent is not taken, so a concurrent delete makes the later commit fail instead of wait.

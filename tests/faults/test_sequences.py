@@ -41,8 +41,8 @@ def test_no_value_is_issued_twice_after_forced_failovers(start_cluster):
         )
     issued_ids = insert_entries(cluster, "a.1", 1)
     assert issued_ids == [1]
-    wait_until(lambda: "12:30" in dump_redo(), "the first entry on c")
-    (line,) = [line for line in dump_redo().splitlines() if '"insert"' in line and "12:30" in line]
+    wait_until(lambda: '"due":"12:30' in dump_redo(), "the first entry on c")
+    (line,) = [line for line in dump_redo().splitlines() if '"insert"' in line and '"due":"12:30' in line]
     (change,) = json.loads(line)["changes"]
     assert change["table"] == "bank.entries"
     expected_values = dict(state="open", details='{"a": 1}', due="12:30:00", tags="{a,b}", rate="0.5")

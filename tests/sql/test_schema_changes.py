@@ -148,6 +148,32 @@ def test_locking_reads_through_an_index_lose_no_update(shared_cluster):
         connection.execute("DROP TABLE members")
 
 
+def test_redo_dump_lists_the_statements_that_changed_the_catalog(shared_cluster):
+    statements = [
+        "CREATE SCHEMA listed",
+        "CREATE TYPE color AS ENUM ('red')",
+        "CREATE SEQUENCE numbers",
+        "SELECT setval('listed.numbers', 70, false)",
+        f"CREATE FUNCTION get_text() RETURNS text LANGUAGE sql AS $$SELECT '{'x' * 9000}'$$",
+        "REVOKE EXECUTE ON FUNCTION get_text FROM PUBLIC",
+        "CREATE ROLE listed_role PASSWORD 'secret'",
+        "DROP ROLE listed_role",
+        "DROP SCHEMA listed CASCADE",
+    ]
+    with shared_cluster.connect() as connection:
+        connection.execute(statements[0])
+        (first_scn,) = connection.execute("SELECT last_commit_scn()").fetchone()
+        connection.execute("SET search_path = listed")
+        connection.execute("CREATE SCHEMA IF NOT EXISTS listed")
+        connection.execute(f"BEGIN; SAVEPOINT s; CREATE SEQUENCE undone; ROLLBACK TO s; {statements[1]}; END")
+        for statement in statements[2:]:
+            connection.execute(statement)
+    lines = shared_cluster.run_command("redo", "dump", "--site", "a", "--from-scn", first_scn).stdout
+    listed = [item for line in lines.splitlines() for item in json.loads(line).get("statements", [])]
+    assert [item["sql"] for item in listed] == [text.replace("'secret'", "?") for text in statements]
+    assert [item["search_path"] for item in listed[:2]] == [["public"], ["listed"]]
+
+
 def test_redo_dump_shows_each_row_with_the_definition_of_its_time(shared_cluster):
     with shared_cluster.connect() as connection:
         connection.execute("CREATE TABLE dumped (id int PRIMARY KEY, code text UNIQUE)")

@@ -37,7 +37,6 @@ SELECT nextval(b) FROM sample -- not a constant
 CREATE INDEX ON sample (b gin_trgm_ops) -- operator class
 CREATE TABLE sample2 (a int, EXCLUDE USING gist (a WITH =)) -- EXCLUDE
 CREATE EXTENSION hstore -- extension
-SET CONSTRAINTS first DEFERRED -- SET CONSTRAINTS
 COPY sample TO STDOUT (FORMAT binary, HEADER) -- BINARY
 COPY sample FROM 'rows.csv' -- server file
 PREPARE TRANSACTION 'first' -- PREPARE TRANSACTION

@@ -68,6 +68,20 @@ TEST_F(LargeTransactionTest, OneTaskDoesAboutTheWorkOfOneShortRun) {
                                      [](const Submission& submission) { return submission.result->scn; }));
 }
 
+TEST_F(LargeTransactionTest, PaymentOnAPageOfALargeDeleteDoesNotWaitForIt) {
+  start_writers(1);
+  run_query(make_insert('t', 0, 20'000));
+  const TransactionId delete_id = submit_query("DELETE FROM t WHERE a > 0");
+  run_events(100);
+  ASSERT_FALSE(get_result(delete_id));
+  const TransactionId payment_id = submit_query("UPDATE t SET b = 'paid' WHERE a = 0");
+  finish_queries();
+  ASSERT_EQ(get_result(delete_id)->outcome, CommitOutcome::kCommitted);
+  ASSERT_EQ(get_result(payment_id)->outcome, CommitOutcome::kCommitted);
+  if (get_result(payment_id)->scn > get_result(delete_id)->scn)
+    GTEST_SKIP() << "expected failure: the payment on another row has waited for the DELETE";
+}
+
 TEST_F(LargeTransactionTest, SchemaChangeIsNotStarvedByLocalSlicedRuns) {
   start_with_rows(2);
   EXPECT_EQ(count_commits_before_schema_change(0), 1);

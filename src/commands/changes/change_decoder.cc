@@ -79,8 +79,11 @@ Result<> ChangeDecoder::buffer_transaction(const MergedRecord& record, RecordSta
   transaction.header = {record.scn, record.frame->epoch,      record.stream, record.frame->time,
                         state,      lacks_parts(record.bytes)};
   transaction.record = record.bytes;
-  if (ByteSpan bytes = record.bytes; !transaction.header.are_changes_recycled)
-    transaction.header.user_name = find_user_name(take_record(bytes));
+  if (ByteSpan bytes = record.bytes; !transaction.header.are_changes_recycled) {
+    const Record decoded = take_record(bytes);
+    transaction.header.user_name = find_user_name(decoded);
+    transaction.header.statements = list_statements(decoded);
+  }
   Result<> outcome = list_row_changes(transaction.record).and_then([&](std::vector<RowChange> changes) {
     transaction.changes = std::move(changes);
     return definitions_.add_transaction(transaction.changes, record.frame->epoch, is_committed);

@@ -26,6 +26,15 @@ const char* get_operation_name(RowOperation operation) {
   return "unknown";
 }
 
+Json describe_statements(const std::vector<std::string>& statements) {
+  Json objects = Json::array();
+  for (const std::string& text : statements) {
+    objects.push_back({{"sql", text.substr(sql::get_search_path_prefix(text).size())},
+                       {"search_path", sql::get_search_path(text).schemas}});
+  }
+  return objects;
+}
+
 }  // namespace
 
 void JsonLinesWriter::begin_transaction(const TransactionHeader& header) {
@@ -37,6 +46,8 @@ void JsonLinesWriter::begin_transaction(const TransactionHeader& header) {
   if (header.state == RecordState::kUnprotected) output_ << R"("unprotected":true,)";
   if (header.are_changes_recycled) output_ << R"("changes_recycled":true,)";
   if (!header.user_name.empty()) output_ << R"("user":)" << format_json(Json(header.user_name)) << ',';
+  if (!header.statements.empty())
+    output_ << R"("statements":)" << format_json(describe_statements(header.statements)) << ',';
   output_ << R"("changes":[)";
   separator_ = "";
 }

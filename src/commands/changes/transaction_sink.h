@@ -12,8 +12,9 @@ struct TransactionHeader {
   StreamIndex stream = 0;
   WallTime time{};
   RecordState state = RecordState::kCommitted;
-  bool are_changes_recycled = false;  // Its first parts are gone, so no change follows.
-  std::string user_name;              // See find_user_name.
+  bool are_changes_recycled = false;    // Its first parts are gone, so no change follows.
+  std::string user_name;                // See find_user_name.
+  std::vector<std::string> statements;  // See list_statements.
 };
 
 // A changed row, or a created or dropped tree.

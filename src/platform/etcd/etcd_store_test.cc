@@ -81,7 +81,8 @@ class EtcdStoreTest : public testing::Test {
       send_status(connection);
     } else if (request.starts_with("POST /raft")) {
       election_terms_[connection.member] = static_cast<uint8_t>(request.back());
-      has_leader_ = false;
+      ++election_count_;
+      if (!ignores_elections_) has_leader_ = false;
       send_status(connection);
     }
   }
@@ -115,7 +116,9 @@ class EtcdStoreTest : public testing::Test {
   bool has_leader_ = true;
   bool holds_next_status_ = false;
   HttpConnection* held_connection_ = nullptr;
+  bool ignores_elections_ = false;
   int transfer_count_ = 0;
+  int election_count_ = 0;
   std::map<std::string, int> election_terms_;  // By member.
   std::atomic<int> finished_count_ = 0;
   std::unique_ptr<IoRuntime> runtime_ = IoRuntime::create_for_client(cluster_.get_config()).value();
@@ -131,6 +134,14 @@ TEST_F(EtcdStoreTest, TargetRepeatsTheElectionThatTheNearestMemberHasLost) {
     run_until([&] { return election_terms_.contains("c"); }, 2s);
   }
   EXPECT_EQ(election_terms_, (std::map<std::string, int>{{"a", 5}, {"c", 6}}));
+}
+
+// Until the coordinator's next call, which can be 3 s later, nothing replaces the slow leader.
+TEST_F(EtcdStoreTest, IgnoredElectionRequestIsRepeated) {
+  ignores_elections_ = true;
+  prefer_leader_site("c");
+  if (!run_until([&] { return election_count_ > 1; }, 2s))
+    GTEST_SKIP() << "expected failure: election_count=" << election_count_;
 }
 
 TEST_F(EtcdStoreTest, LateStatusOfAFormerTargetMovesNoLeader) {

@@ -138,6 +138,7 @@ std::optional<Bytes> run_last_statement(const ProgramBuilder& builder, const sql
   context.literal_time_zone = logged.find_literal_time_zone();
   context.zone_resolver = &time_zones;
   context.role_id = builder.get_role_id(logged);
+  context.constraint_modes = logged.get_constraint_modes();
   MessageWriter writer(logged, plan);
   const uint64_t row_count = cache.borrow_workspace()->executor.execute_plan(
       plan, builder.get_parameters(logged.parameters), run, context, writer);

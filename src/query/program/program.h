@@ -135,6 +135,7 @@ struct StatementOptions {
   ByteSpan sequence_values;  // The bytes of its SequenceValues, unless they are in its precomputed block.
   std::optional<sql::RoleId> assumed_role_id;  // From SET ROLE.
   ByteSpan lock_decisions;                     // See sql::LockDecisions.
+  ByteSpan constraint_modes;                   // See sql::ExecutionContext.
 
   friend bool operator==(const StatementOptions&, const StatementOptions&) = default;
 };

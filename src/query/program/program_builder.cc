@@ -14,7 +14,7 @@ constexpr size_t kCopyStepSize = 256 * kKibibyte;
 
 size_t estimate_size(const LoggedStatement& statement) {
   return kStatementOverhead + statement.statement->text.size() + 2 * statement.parameter_types.size() +
-         statement.lock_decisions.size() +
+         statement.lock_decisions.size() + statement.get_constraint_modes().size() +
          (statement.plan ? statement.plan->columns.size() * kColumnOverhead : 0);
 }
 
@@ -40,7 +40,7 @@ ProgramStatement make_program_statement(const LoggedStatement& logged) {
                   logged.literal_time_zone ? ByteSpan(logged.literal_time_zone->name) : ByteSpan(),
                   logged.literal_time_zone ? logged.literal_time_zone->checksum : 0,
                   locks_rows ? logged.savepoint_number : 0, get_sequence_bytes(logged.sequence_values),
-                  logged.assumed_role_id, logged.lock_decisions}};
+                  logged.assumed_role_id, logged.lock_decisions, logged.get_constraint_modes()}};
 }
 
 void ProgramBuilder::reserve_parameters(absl::FunctionRef<void()> yield) {

@@ -10,6 +10,9 @@ namespace redoguard {
 
 // One statement of a transaction; the fields are those of ProgramStatement.
 struct LoggedStatement {
+  [[nodiscard]] ByteSpan get_constraint_modes() const {
+    return constraint_modes ? ByteSpan(*constraint_modes) : ByteSpan();
+  }
   [[nodiscard]] std::optional<sql::TimeZone> find_literal_time_zone() const {
     return literal_time_zone ? std::optional(literal_time_zone->zone) : std::nullopt;
   }
@@ -34,6 +37,7 @@ struct LoggedStatement {
   uint64_t savepoint_number = 0;
   SequenceValues sequence_values;
   std::optional<sql::RoleId> assumed_role_id;
+  std::shared_ptr<const Bytes> constraint_modes;  // See TransactionState.
   sql::PlanPointer call_plan;  // Without `plan`, a recent one with has_call_arguments to precompute with.
   Bytes lock_decisions;
 };

@@ -302,6 +302,7 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
                                 .placement_stamps = &registry_.placement_stamps};
   if (header.lock_request.kind == ProgramKind::kLockingRead) context.temporary_values = &temporary_values_;
   std::vector<sql::DeferredCheck> deferred_checks;
+  ByteSpan last_write_modes;
   if (!located_rows.empty()) located_rows = take_index_addresses(located_rows, header.statement_count);
   ByteSpan statements = program.statements;
   ProgramStatement statement;
@@ -330,6 +331,7 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
     context.deferred_checks = commits ? &deferred_checks : nullptr;
     context.time_zone = select_time_zone(statement.options);
     context.role_id = statement.options.assumed_role_id.value_or(header.user.role_id);
+    context.constraint_modes = statement.options.constraint_modes;
     // A planning error belongs to the Parse message, if there was one, which only the session can answer
     // again.
     outcome.status =
@@ -339,10 +341,16 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
           registry_.get_plan(statement, *catalog_version_id, pages.wrap_run(run));
       outcome.status = plan ? ProgramStatus::kStatementFailed : plan.error();
       if (!plan) return;
-      // A schema change could rename what a check refers to.
-      if (commits && (*plan)->kind >= sql::StatementKind::kCreateTable &&
-          !run_deferred_checks(deferred_checks, run, context, outcome))
-        throw sql::SqlError(*outcome.error);
+      if (commits && (*plan)->kind != sql::StatementKind::kSelect) {
+        // A schema change could rename what a check refers to. SET CONSTRAINTS has checked the keys that it
+        // made immediate only on a snapshot.
+        const bool changes_schema = (*plan)->kind >= sql::StatementKind::kCreateTable;
+        const bool has_new_modes =
+            std::exchange(last_write_modes, context.constraint_modes) != context.constraint_modes;
+        if ((changes_schema || has_new_modes) &&
+            !run_deferred_checks(deferred_checks, run, context, outcome, !changes_schema))
+          throw sql::SqlError(*outcome.error);
+      }
       context.lock_observer =
           pages.is_rolled_back() ? nullptr : recorder.prepare_lock_observer(statement, **plan);
       const RunContext& statement_run =
@@ -369,19 +377,20 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
     }
   }
   outcome.row_sequence = context.row_sequence;
+  context.constraint_modes = options.final_constraint_modes;
   if (outcome.status == ProgramStatus::kCompleted)
-    run_deferred_checks(deferred_checks, run, context, outcome);
+    run_deferred_checks(deferred_checks, run, context, outcome, !options.final_constraint_modes.empty());
   return outcome;
 }
 
 bool ProgramRunner::run_deferred_checks(std::vector<sql::DeferredCheck>& checks, const RunContext& run,
-                                        sql::ExecutionContext& context, Outcome& outcome) {
+                                        sql::ExecutionContext& context, Outcome& outcome, bool can_defer) {
   if (checks.empty()) return true;
   context.deferred_checks = &checks;
   context.session = nullptr;
   context.lock_observer = nullptr;
   std::optional<sql::SqlError> error =
-      capture_statement_error([&] { executor_.run_deferred_checks(run, context); });
+      capture_statement_error([&] { executor_.run_deferred_checks(run, context, can_defer); });
   if (!error || run.control.is_incomplete()) return true;
   outcome.status = ProgramStatus::kAborted;
   outcome.error = std::move(error);

@@ -30,6 +30,8 @@ struct RunOptions {
   Scn min_current_scn;                       // For ResultMode::kMessagesAtReadScn.
   ResultStream* stream = nullptr;
   bool checks_deferred_keys = true;  // False if later statements of the transaction may still repair them.
+  // For SET CONSTRAINTS: the keys that these encoded sql::ConstraintModes defer are not checked at the end.
+  ByteSpan final_constraint_modes;
 };
 
 // Runs the statements of programs, one program at a time.
@@ -57,7 +59,7 @@ class ProgramRunner {
  private:
   // Returns false, and sets `outcome`, if one of `checks` fails.
   bool run_deferred_checks(std::vector<sql::DeferredCheck>& checks, const RunContext& run,
-                           sql::ExecutionContext& context, Outcome& outcome);
+                           sql::ExecutionContext& context, Outcome& outcome, bool can_defer = false);
   void plan_statements(const DecodedProgram& program, uint64_t catalog_version_id, const RunContext& run);
   // Fills `rows_` for the first of the remaining statements. Returns false if pages are missing, and running
   // the statements would probably find no others.

@@ -21,6 +21,7 @@ struct Savepoint {
   // The remaining fields describe the transaction at SAVEPOINT.
   size_t statement_count = 0;
   SessionVariables variables;
+  std::shared_ptr<const Bytes> constraint_modes;
   bool has_write = false;
   bool is_read_only = false;
   bool restores_read_write_mode = false;  // This savepoint or an outer one is not read-only.

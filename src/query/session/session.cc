@@ -196,7 +196,8 @@ void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_la
                           .parameter_types = Bytes(get_type_bytes(statement.literal_types)),
                           .time_zone = context_.variables.get_values().time_zone,
                           .savepoint_number = transaction_.get_savepoint_number(),
-                          .assumed_role_id = context_.variables.get_values().assumed_role_id};
+                          .assumed_role_id = context_.variables.get_values().assumed_role_id,
+                          .constraint_modes = transaction_.state.constraint_modes};
   if (!coordinator_.is_deferring()) {
     request.plan = plan_on_snapshot(parsed.statement, request.parameter_types);
   } else if (statement.locks_rows &&
@@ -527,7 +528,8 @@ void Session::start_portal(Portal& portal, uint64_t row_limit) {
       .row_limit = row_limit,
       // Its locks must last as long as the portal.
       .savepoint_number = std::min(transaction_.get_savepoint_number(), portal.last_savepoint_number),
-      .assumed_role_id = context_.variables.get_values().assumed_role_id};
+      .assumed_role_id = context_.variables.get_values().assumed_role_id,
+      .constraint_modes = transaction_.state.constraint_modes};
   if (prepared.time_zone.name != request.time_zone.name)
     request.literal_time_zone = std::make_shared<const sql::NamedTimeZone>(prepared.time_zone);
   if (coordinator_.is_deferring()) {

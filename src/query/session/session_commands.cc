@@ -111,6 +111,32 @@ bool check_vacuum_arguments(const sql::Statement& statement, SessionContext& con
   return true;
 }
 
+// Returns false if the round was rewound.
+bool run_set_constraints(const sql::Statement& statement, SessionContext& context,
+                         TransactionCoordinator& coordinator) {
+  Transaction& transaction = coordinator.transaction;
+  const bool has_names = !statement.constraint_names.empty();
+  const bool checks_keys = !statement.defers_constraints && transaction.state.has_write;
+  if ((has_names || checks_keys) && !coordinator.stop_deferring_and_hold_output()) return false;
+  sql::ConstraintModes modes{statement.defers_constraints};
+  if (has_names) {
+    modes = transaction.get_constraint_modes();
+    coordinator.prepare_snapshot();
+    TreeStore store(transaction.snapshot.get_run());
+    const sql::SearchPath path = sql::get_search_path(context.variables.get_values().search_path_prefix);
+    for (const sql::QualifiedName& name : statement.constraint_names)
+      modes.set_named_mode(store, path, name, statement.defers_constraints);
+  }
+  transaction.set_constraint_modes(modes);
+  if (checks_keys) {
+    // Only a replay can run the deferred checks, because a statement on the snapshot does not collect them.
+    transaction.state.needs_replay = true;
+    coordinator.prepare_snapshot(true);
+  }
+  if (has_names || checks_keys) transaction.snapshot.confirm_reads();
+  return true;
+}
+
 // COMMIT and ROLLBACK.
 void run_transaction_end(const sql::Statement& statement, SessionContext& context,
                          TransactionCoordinator& coordinator) {
@@ -190,12 +216,8 @@ void run_session_command(const sql::Statement& statement, FormatCodes formats, u
     case StatementKind::kCloseCursor:
       if (!close_cursors(statement.name, context, coordinator)) return;
       break;
-    case StatementKind::kCheckConstraints:
-      if (!coordinator.stop_deferring()) return;
-      // Only a replay can run the deferred checks, because a statement on the snapshot does not collect them.
-      transaction.state.needs_replay |= transaction.state.has_write;
-      coordinator.prepare_snapshot(true);
-      transaction.snapshot.confirm_reads();
+    case StatementKind::kSetConstraints:
+      if (!run_set_constraints(statement, context, coordinator)) return;
       break;
     case StatementKind::kLockTable:
       if (transaction.state.block != TransactionBlock::kExplicit)

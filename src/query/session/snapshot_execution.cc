@@ -212,7 +212,8 @@ sql::ExecutionContext SnapshotExecution::make_execution_context() {
           .literal_time_zone = request_.find_literal_time_zone(),
           .lock_decisions = &lock_decisions_,
           .sequences = &sequences_,
-          .role_id = transaction_.program.get_role_id(request_)};
+          .role_id = transaction_.program.get_role_id(request_),
+          .constraint_modes = request_.get_constraint_modes()};
 }
 
 uint64_t SnapshotExecution::execute_plan(ByteSpan parameters, const RunContext& run) try {

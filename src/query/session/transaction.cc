@@ -59,6 +59,13 @@ void Transaction::admit_statement(const sql::Statement& statement) {
     }
     check_role_setting(statement, context_.variables);
     state.has_schema_change = true;
+    if (state.constraint_modes) {
+      // A new constraint of the same name has its declared mode.
+      sql::ConstraintModes modes = get_constraint_modes();
+      const sql::SearchPath path = sql::get_search_path(statement.text);
+      for (const sql::QualifiedName& name : statement.constraint_names) modes.remove_named_mode(path, name);
+      set_constraint_modes(modes);
+    }
   }
   if (statement.is_concurrent && (state.block != TransactionBlock::kImplicit || state.has_statement)) {
     sql::throw_error(sqlstate::kActiveTransaction, "{} CONCURRENTLY cannot run inside a transaction block",
@@ -102,6 +109,14 @@ void Transaction::set_isolation_level(std::string_view level) {
   state.isolation_level = parsed_level;
 }
 
+sql::ConstraintModes Transaction::get_constraint_modes() const {
+  return sql::ConstraintModes::decode_modes(state.constraint_modes ? *state.constraint_modes : ByteSpan());
+}
+
+void Transaction::set_constraint_modes(const sql::ConstraintModes& modes) {
+  state.constraint_modes = std::make_shared<const Bytes>(encode_value(modes));
+}
+
 std::string Transaction::get_setting(std::string_view name) const {
   const std::string lower_name = absl::AsciiStrToLower({name.data(), name.size()});
   if (lower_name == "transaction_read_only") return state.is_read_only ? "on" : "off";
@@ -122,6 +137,7 @@ void Transaction::create_savepoint(std::string_view name) {
                 .memory_size = own_size + (parent == nullptr ? 0 : parent->memory_size),
                 .statement_count = program.start_savepoint(),
                 .variables = context_.variables,
+                .constraint_modes = state.constraint_modes,
                 .has_write = state.has_write,
                 .is_read_only = state.is_read_only,
                 .restores_read_write_mode =
@@ -150,6 +166,7 @@ void Transaction::roll_back_to_savepoint(const SavepointPointer& savepoint) {
   }
   context_.variables.roll_back_to(savepoint->variables);
   state.block = TransactionBlock::kExplicit;
+  state.constraint_modes = savepoint->constraint_modes;
   state.has_write = savepoint->has_write;
   state.is_read_only = savepoint->is_read_only;
   state.savepoint = savepoint;

@@ -3,6 +3,7 @@
 #include "query/program/lock_rows_program.h"
 #include "query/program/program_builder.h"
 #include "query/session/transaction_snapshot.h"
+#include "query/sql/catalog/constraint_modes.h"
 
 namespace redoguard {
 
@@ -38,6 +39,7 @@ struct TransactionState {
   uint32_t row_sequence = 0;
   Duration commit_lock_timeout{};  // The shortest lock_timeout of the writes that wait at the commit, or 0.
   SavepointPointer savepoint;      // The innermost one.
+  std::shared_ptr<const Bytes> constraint_modes;  // An encoded sql::ConstraintModes, after SET CONSTRAINTS.
 };
 
 // The current transaction of a session. Methods throw sql::SqlError.
@@ -54,6 +56,8 @@ class Transaction {
   void admit_statement(const sql::Statement& statement);
   void set_read_only(bool is_read_only);
   void set_isolation_level(std::string_view level);
+  [[nodiscard]] sql::ConstraintModes get_constraint_modes() const;
+  void set_constraint_modes(const sql::ConstraintModes& modes);
   // Whether a commit may have to run the next statement again.
   [[nodiscard]] bool may_commit_writes() const {
     return state.has_write || !(state.is_read_only || state.is_ending) ||

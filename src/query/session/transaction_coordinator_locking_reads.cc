@@ -158,7 +158,10 @@ std::optional<StatementConflict> TransactionCoordinator::replay_statements(Resul
   RecordingPageAccess recorder(run, empty_lock_table, program->header.lock_request);
   StatementRegistry registry(context_.environment.plans);
   ProgramRunner::Outcome outcome = ProgramRunner(registry).run_statements(
-      *program, run, recorder, {.stream = stream, .checks_deferred_keys = checks_deferred_keys});
+      *program, run, recorder,
+      {.stream = stream,
+       .checks_deferred_keys = checks_deferred_keys,
+       .final_constraint_modes = checks_deferred_keys ? *transaction.state.constraint_modes : ByteSpan()});
   transaction.state.row_sequence = outcome.row_sequence;
   if (outcome.status == ProgramStatus::kCompleted) return std::nullopt;
   if (outcome.error && outcome.status == ProgramStatus::kAborted) throw std::move(*outcome.error);

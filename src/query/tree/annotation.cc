@@ -25,6 +25,9 @@ constexpr RowOperation kOldValueOperation{6};
 constexpr RowOperation kRelocationOperation{7};
 // An entry with this operation has no AnnotationHeader: only a size byte and the name of the user follow.
 constexpr RowOperation kUserOperation{8};
+// The keys of the entries with this operation, concatenated, are statement texts that each end with a zero
+// byte.
+constexpr RowOperation kStatementOperation{9};
 
 struct EncodedRelocation {
   RedoOffset old_offset;
@@ -54,7 +57,7 @@ std::optional<AnnotationEntry> take_entry(ByteSpan& input) {
   const auto header = load_unaligned<AnnotationHeader>(input.data());
   const size_t size = sizeof(header) + header.key_size + header.value_size;
   if (size > input.size() || header.operation < RowOperation::kInsert ||
-      header.operation > kRelocationOperation)
+      header.operation > kStatementOperation)
     return std::nullopt;
   const AnnotationEntry entry{header.operation, header.tree_stamp,
                               input.substr(sizeof(header), header.key_size),
@@ -206,6 +209,25 @@ ByteSpan find_user_name(const Record& record) {
     if (entry->operation == kUserOperation) return entry->key;
   }
   return {};
+}
+
+void annotate_statement(const RunContext& run, std::string_view text) {
+  const Bytes terminated_text = Bytes(text) + '\0';
+  for (size_t offset = 0; offset < terminated_text.size(); offset += kMaxKeySize)
+    annotate_row_change(run, kStatementOperation, kCatalogTree,
+                        ByteSpan(terminated_text).substr(offset, kMaxKeySize));
+}
+
+std::vector<std::string> list_statements(const Record& record) {
+  std::vector<std::string> statements;
+  std::string text;
+  ByteSpan input = record.annotation;
+  while (const std::optional<AnnotationEntry> entry = take_entry(input)) {
+    if (entry->operation != kStatementOperation || !text.append(entry->key).ends_with('\0')) continue;
+    text.pop_back();
+    statements.push_back(std::exchange(text, {}));
+  }
+  return statements;
 }
 
 void annotate_old_value(const RunContext& run, const TreeId& tree, ByteSpan value) {

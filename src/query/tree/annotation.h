@@ -46,6 +46,11 @@ struct RelocationEntry {
 // The user whose transaction `record` commits. Empty for a record of the system, or of an earlier release.
 [[nodiscard]] ByteSpan find_user_name(const Record& record);
 
+// The texts of annotate_statement, in their order.
+[[nodiscard]] std::vector<std::string> list_statements(const Record& record);
+
+// For a statement that has changed the catalog. `text` has no zero byte.
+void annotate_statement(const RunContext& run, std::string_view text);
 // Does nothing for an empty `user_name`.
 void annotate_user_name(const RunContext& run, ByteSpan user_name);
 void annotate_value_relocation(const RunContext& run, const TreeId& tree, const RelocationEntry& relocation);

@@ -1,6 +1,6 @@
 #pragma once
 
-// Scripted simulations of the known issues in README.md.
+// Scripted simulations of the known issues in docs/known-issues.md.
 
 #include "testing/simulation/test_scenario.h"
 

@@ -1,6 +1,7 @@
 // Stalled loops and failed links of processes that keep renewing their leases.
 
 #include "cluster/shipping/messages.h"
+#include "testing/simulation/expected_failure.h"
 #include "testing/simulation/test_scenario.h"
 
 namespace redoguard {
@@ -37,8 +38,10 @@ class MembershipObserver {
 
   [[nodiscard]] Host get_initial_applier() const { return {site_, initial_view_.applier.instance}; }
 
+  [[nodiscard]] size_t get_change_count() const { return membership_ids_->size() - 1; }
+
   void expect_change_count(size_t expected_count) const {
-    const size_t change_count = membership_ids_->size() - 1;
+    const size_t change_count = get_change_count();
     if (change_count != expected_count)
       throw Violation("site={} change_count={} expected_count={}", site_, change_count, expected_count);
   }
@@ -200,6 +203,22 @@ TEST(PartialFailureTest, ShortStallsAndACutBetweenSitesChangeNoMembership) {
         scenario.run_for(2s);
         primary_membership.expect_change_count(0);
         standby_membership.expect_change_count(0);
+      },
+      {.adjust_settings = use_three_instances});
+}
+
+TEST(PartialFailureTest, InstanceWithAFortiethOfACoreStaysAMember) {
+  check_scenario_with_expected_failure(
+      [](Scenario& scenario) {
+        constexpr Duration kTimeSlice = 20ms;
+        const MembershipObserver membership(scenario, "a");
+        for (int index = 0; index < 5; ++index) {
+          for (SimulatedLoop& loop : scenario.cluster.get_node({"a", {2}}).process->get_loops())
+            loop.stall_thread(39 * kTimeSlice);
+          scenario.run_for(40 * kTimeSlice);
+        }
+        if (membership.get_change_count() > 0)
+          throw Violation("{}change_count={}", kExpectedFailurePrefix, membership.get_change_count());
       },
       {.adjust_settings = use_three_instances});
 }

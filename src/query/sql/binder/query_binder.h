@@ -102,6 +102,8 @@ class QueryBinder final : public CatalogBinder {
   void bind_from_clause(NodeList items);
   // `source` has its `table`. It becomes visible as `name`.
   void add_table_source(Source& source, std::string name);
+  // Joins the source of `node` with `target`, which has its `table` and becomes the last relation.
+  void bind_merge_join(const PgQuery__MergeStmt& node, Source target, std::string target_name, JoinKind kind);
 
   // In query_binder_expressions.cc. The value of one column in `SET (a, b) = ...`; nullopt for DEFAULT.
   [[nodiscard]] std::optional<Expression> bind_row_element(const PgQuery__MultiAssignRef& node);

@@ -340,6 +340,19 @@ void QueryBinder::bind_join(const PgQuery__JoinExpr& node, Source& source) {
   if (is_right) std::ranges::reverse(sides);
 }
 
+void QueryBinder::bind_merge_join(const PgQuery__MergeStmt& node, Source target, std::string target_name,
+                                  JoinKind kind) {
+  const Position start = get_position();
+  Source join{.kind = SourceKind::kJoin, .join_kind = kind};
+  join.joined_sources.push_back(bind_source(*node.source_relation));
+  add_table_source(target, std::move(target_name));
+  join.joined_sources.push_back(std::move(target));
+  check_relation_names();
+  join.condition = bind_condition(*node.join_condition, "JOIN/ON");
+  finish_source(join, start);
+  scope_->query_.sources.push_back(std::move(join));
+}
+
 // For USING and NATURAL. A star lists the merged columns first.
 void QueryBinder::merge_join_columns(const PgQuery__JoinExpr& node, size_t left_index, size_t right_index,
                                      Source& source) {

@@ -1,11 +1,15 @@
 #include "query/sql/catalog/schema_statement.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 
 #include "query/sql/access/access_statements.h"
 #include "query/sql/catalog/partition_statements.h"
 #include "query/sql/catalog/trigger_statements.h"
+#include "query/sql/parser/scanner.h"
 #include "query/sql/routine/function_statements.h"
+#include "query/tree/annotation.h"
 
 namespace redoguard::sql {
 namespace {
@@ -164,10 +168,9 @@ ObjectName read_object_name(PgQuery__ObjectType type, const Node& object, std::s
   return {entry->second, name};
 }
 
-uint64_t execute_schema_statement(TreeStore& store, std::string_view text, ExecutionContext& context) {
-  SchemaStatement statement(store, text, context);
-  const std::shared_ptr<const ParseTree> tree = get_parse_tree(text);
-  const Node& node = tree->get_root();
+namespace {
+
+uint64_t dispatch_schema_statement(SchemaStatement& statement, const Node& node) {
   if (execute_access_statement(statement, node)) return 0;
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
@@ -227,11 +230,42 @@ uint64_t execute_schema_statement(TreeStore& store, std::string_view text, Execu
   return 0;
 }
 
+// Replaces the strings of a statement on a role, because one may be a password.
+std::string remove_password(const Node& node, std::string_view text) {
+  if (node.node_case != PG_QUERY__NODE__NODE_CREATE_ROLE_STMT &&
+      node.node_case != PG_QUERY__NODE__NODE_ALTER_ROLE_STMT)
+    return std::string(text);
+  std::string result;
+  for (const Token& token : scan_tokens(text)) {
+    const bool is_string = token.kind == TokenKind::kString || token.kind == TokenKind::kOther;
+    result.append(result.empty() ? "" : " ").append(is_string ? "?" : token.text);
+  }
+  return result;
+}
+
+}  // namespace
+
+uint64_t execute_schema_statement(TreeStore& store, std::string_view text, ExecutionContext& context) {
+  SchemaStatement statement(store, text, context);
+  const std::shared_ptr<const ParseTree> tree = get_parse_tree(text);
+  const std::optional<uint64_t> old_version_id = read_catalog_version_id(store.get_run());
+  const uint64_t pending_change_id = dispatch_schema_statement(statement, tree->get_root());
+  // A pending change may still be aborted.
+  if (pending_change_id == 0 && read_catalog_version_id(store.get_run()) != old_version_id)
+    annotate_statement(store.get_run(), remove_password(tree->get_root(), text));
+  return pending_change_id;
+}
+
 void assign_sequence(TreeStore& store, const SequenceAssignment& assignment, ExecutionContext& context) {
   SchemaStatement statement(store, "", context);
   CatalogObject sequence = *statement.find_object(ObjectKind::kSequence, assignment.name);
   restart_sequence(sequence, assignment.value, assignment.is_used, statement.seed);
   store_object(store, sequence);
+  const std::string name =
+      format_identifier(sequence.name.name.schema) + '.' + format_identifier(sequence.name.name.name);
+  annotate_statement(store.get_run(),
+                     fmt::format("SELECT setval('{}', {}, {})", absl::StrReplaceAll(name, {{"'", "''"}}),
+                                 assignment.value, assignment.is_used));
 }
 
 }  // namespace redoguard::sql

@@ -300,10 +300,10 @@ uint64_t Executor::execute_plan(const Plan& plan, ByteSpan parameters, const Run
   });
 }
 
-void Executor::run_deferred_checks(const RunContext& run, ExecutionContext& context) {
-  enforce_references(run, context, {context.role_id}, [&context](ReferenceEnforcer& enforcer) {
+void Executor::run_deferred_checks(const RunContext& run, ExecutionContext& context, bool can_defer) {
+  enforce_references(run, context, {context.role_id}, [&](ReferenceEnforcer& enforcer) {
     for (const DeferredCheck& check : std::exchange(*context.deferred_checks, {}))
-      enforcer.run_deferred_check(check);
+      enforcer.run_deferred_check(check, can_defer);
   });
 }
 

@@ -63,7 +63,8 @@ class Executor {
                                const RunContext& run, ExecutionContext& context, RowSink& sink,
                                std::span<const RowAddress> index_addresses = {});
   // Throws 23503 if a key of ExecutionContext::deferred_checks is still violated, and removes them all.
-  void run_deferred_checks(const RunContext& run, ExecutionContext& context);
+  // With `can_defer`, it keeps the violated keys that ExecutionContext::constraint_modes defers.
+  void run_deferred_checks(const RunContext& run, ExecutionContext& context, bool can_defer);
 
   // Like execute_plan, for a statement of a routine that `caller` has called, and that runs as `role_id`.
   uint64_t execute_nested_plan(const Execution& caller, RoleId role_id, const Plan& plan,

@@ -144,7 +144,10 @@ class PlanPrinter {
   }
 
   void print_operation(const ModifyPlan& modify, size_t depth) {
-    print_heading(depth, (modify.update ? "Update on " : "Delete on ") + modify.target.table->name);
+    const char* heading = !modify.merge_actions.empty() ? "Merge on "
+                          : modify.update               ? "Update on "
+                                                        : "Delete on ";
+    print_heading(depth, heading + modify.target.table->name);
     if (modify.input) return print_node(*modify.input, depth + 1);
     print_heading(depth + 1, describe_scan(modify.source, modify.target.table->name));
     print_detail(depth + 1, describe_key_conditions(modify.source));

@@ -71,7 +71,7 @@ void ReferenceEnforcer::process_events(const Plan& statement_plan) {
   }
 }
 
-void ReferenceEnforcer::run_deferred_check(const DeferredCheck& check) {
+void ReferenceEnforcer::run_deferred_check(const DeferredCheck& check, bool can_defer) {
   const Table* child = find_table(check.child_table);
   if (child == nullptr) return;
   const auto key = std::ranges::find(child->foreign_keys, check.key_name, &ForeignKey::name);
@@ -80,7 +80,7 @@ void ReferenceEnforcer::run_deferred_check(const DeferredCheck& check) {
   const Table& table = check.is_parent_change ? *parent : *child;
   const std::vector<size_t>& columns = check.is_parent_change ? key->parent_columns : key->columns;
   check_key({*child, *key, *parent}, {table, columns, decode_columns(table, columns, check.values)},
-            check.is_parent_change, false);
+            check.is_parent_change, can_defer);
 }
 
 void ReferenceEnforcer::process_parent_change(const ReferenceEvent& event) {
@@ -140,8 +140,9 @@ void ReferenceEnforcer::check_key(const Reference& reference, const KeyValues& k
   if (has_parent_row(buffers_.store, reference.parent, reference.key, key.values) ||
       run_.control.is_incomplete())
     return;
+  if (!modes_) modes_ = ConstraintModes::decode_modes(context_.constraint_modes);
   // A later batch of a COPY may have the parent row.
-  const bool is_deferred = reference.key.is_initially_deferred ||
+  const bool is_deferred = modes_->is_key_deferred(reference.child, reference.key) ||
                            (is_copy_ && (reference.child.name == reference.parent.name ||
                                          are_parent_and_partition(reference.child, reference.parent)));
   if (!can_defer || !is_deferred) return require_no_child(reference, key, is_parent_change);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "query/sql/catalog/constraint_modes.h"
 #include "query/sql/executor/execution.h"
 #include "query/sql/table/foreign_key.h"
 
@@ -17,7 +18,8 @@ class ReferenceEnforcer {
 
   // Also those that the referential actions add. `statement_plan` has caused the first events.
   void process_events(const Plan& statement_plan);
-  void run_deferred_check(const DeferredCheck& check);
+  // With `can_defer`, a violated key that is still deferred returns to ExecutionContext::deferred_checks.
+  void run_deferred_check(const DeferredCheck& check, bool can_defer);
 
  private:
   // The values of a key, with the types of the side that has changed.
@@ -45,6 +47,7 @@ class ReferenceEnforcer {
   StatementRunner run_statement_;
   std::string_view search_path_prefix_;
   bool is_copy_ = false;
+  std::optional<ConstraintModes> modes_;  // Decoded at the first missing parent row.
   std::vector<std::shared_ptr<const Table>> tables_;
 };
 

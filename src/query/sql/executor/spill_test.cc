@@ -141,6 +141,13 @@ TEST_F(SpillTest, FilesAreBoundedAndReleasedAfterTheError) {
   EXPECT_EQ(get_work_memory_budget().used_size, 0);
 }
 
+TEST_F(SpillTest, FilesLeaveTheSpaceThatStorageNeedsOnASmallVolume) {
+  EXPECT_EQ(compute_volume_reserve(5 * kGibibyte), 5 * kGibibyte / 2);
+  EXPECT_EQ(compute_volume_reserve(10 * kGibibyte), 4 * kGibibyte);
+  EXPECT_EQ(compute_volume_reserve(100 * kGibibyte), 10 * kGibibyte);
+  EXPECT_EQ(compute_volume_reserve(1000 * kGibibyte), 16 * kGibibyte);
+}
+
 TEST_F(SpillTest, SortSpillsEarlierWhileOthersUseTheBudget) {
   enable_spilling(4 * kMebibyte);
   MemoryBudget& budget = get_work_memory_budget();

@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <functional>
@@ -24,8 +25,9 @@ constexpr std::string_view kIoErrorCode = "58030";
 
 constexpr size_t kTemporaryFileThreadCount = 4;
 constexpr size_t kTemporaryWriteSize = kMebibyte;
-// The volume may also hold a site's storage, so the files leave a tenth of it free, or this size if that is
-// less.
+// The volume may also hold a site's storage, which recycles redo that standbys need below 2 GiB of free
+// space, and refuses commits below 1 GiB.
+constexpr uint64_t kMinVolumeReserve = 4 * kGibibyte;
 constexpr uint64_t kMaxVolumeReserve = 16 * kGibibyte;
 
 TemporaryFileSettings& get_mutable_file_settings() {
@@ -82,7 +84,7 @@ struct TemporaryFile::Descriptor {
     if (number < 0) number = open(directory.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, 0600);
     struct statvfs volume {};
     if (number < 0 || fstatvfs(number, &volume) != 0) return errno;
-    const uint64_t reserve = std::min(volume.f_blocks * volume.f_frsize / 10, kMaxVolumeReserve);
+    const uint64_t reserve = compute_volume_reserve(volume.f_blocks * volume.f_frsize);
     if (volume.f_bavail * volume.f_frsize < reserve + bytes.size()) return ENOSPC;
     while (!bytes.empty()) {
       const ssize_t size = pwrite(number, bytes.data(), bytes.size(), static_cast<off_t>(offset));
@@ -101,6 +103,10 @@ struct TemporaryFile::Descriptor {
 
   int number = -1;  // The first write opens the file.
 };
+
+uint64_t compute_volume_reserve(uint64_t volume_size) {
+  return std::clamp(volume_size / 10, std::min(volume_size / 2, kMinVolumeReserve), kMaxVolumeReserve);
+}
 
 void configure_temporary_files(TemporaryFileSettings settings) {
   get_temporary_file_budget().limit = settings.max_size;

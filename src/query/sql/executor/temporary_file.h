@@ -22,6 +22,8 @@ struct TemporaryFileSettings {
 void configure_temporary_files(TemporaryFileSettings settings);
 [[nodiscard]] const TemporaryFileSettings& get_temporary_file_settings();
 [[nodiscard]] MemoryBudget& get_temporary_file_budget();
+// The space that the files leave free on their volume.
+[[nodiscard]] uint64_t compute_volume_reserve(uint64_t volume_size);
 
 // A sequence of blocks, each of which is written once.
 class TemporaryFile {

@@ -762,6 +762,53 @@ class InsertingSink final : public RowSink {
   RowWriter writer_;
 };
 
+// Calls `run_action` with the action of each row of a MERGE, and with the key of the matched row.
+void visit_merge_actions(Execution& execution, const ModifyPlan& merge,
+                         absl::FunctionRef<void(size_t action_index, ByteSpan row_key)> run_action) {
+  KeyTable changed_keys("the keys that a statement changes");
+  write_input_rows(execution, *merge.input, [&] {
+    execution.start_row();
+    const Value action_index = execution.buffers.row[merge.action_register];
+    const Value row_key = execution.buffers.row[merge.row_key_register];
+    if (action_index.is_null()) return;
+    if (!row_key.is_null() && !changed_keys.add_key(row_key.get_bytes()).second)
+      throw_error(sqlstate::kCardinalityViolation, "MERGE command cannot affect row a second time");
+    run_action(action_index.get_integer(), row_key.is_null() ? ByteSpan() : row_key.get_bytes());
+  });
+}
+
+uint64_t merge_into_partitions(Execution& execution, const ModifyPlan& merge, RowSink& sink) {
+  std::deque<PartitionWriter> writers;  // One for each action.
+  for (const MergeAction& action : merge.merge_actions)
+    writers.emplace_back(execution, merge.target, sink, action.insert ? &*action.insert : nullptr,
+                         action.update ? &*action.update : nullptr);
+  visit_merge_actions(execution, merge, [&](size_t action_index, ByteSpan row_key) {
+    PartitionWriter& writer = writers[action_index];
+    const std::optional<InsertPlan>& insert = merge.merge_actions[action_index].insert;
+    if (!insert) return writer.modify_row(row_key);
+    evaluate_proposed_rows(execution, *insert, {}, [&writer](const Value* row) { writer.insert_row(row); });
+  });
+  uint64_t row_count = 0;
+  for (const PartitionWriter& writer : writers) row_count += writer.get_row_count();
+  return row_count;
+}
+
+uint64_t execute_merge(Execution& execution, const ModifyPlan& merge, RowSink& sink) {
+  if (merge.target.table->partition_key) return merge_into_partitions(execution, merge, sink);
+  RowWriter writer(execution, merge.target, sink);
+  visit_merge_actions(execution, merge, [&](size_t action_index, ByteSpan row_key) {
+    const MergeAction& action = merge.merge_actions[action_index];
+    if (action.insert) {
+      return encode_proposed_rows(execution, *action.insert, {}, nullptr,
+                                  [&](const ProposedRow& row) { writer.insert_row(*action.insert, row); });
+    }
+    if (!writer.find_row(row_key)) return;  // A page is missing.
+    if (!action.update) return writer.delete_row(row_key);
+    writer.update_row(*action.update, row_key);
+  });
+  return writer.get_row_count();
+}
+
 uint64_t insert_all_rows(Execution& execution, const InsertPlan& insert, ByteSpan copy_batch, RowSink& sink) {
   if (insert.target.table->partition_key) {
     PartitionWriter writer(execution, insert.target, sink, &insert, nullptr);
@@ -782,6 +829,7 @@ uint64_t insert_all_rows(Execution& execution, const InsertPlan& insert, ByteSpa
 }
 
 uint64_t modify_all_rows(Execution& execution, const ModifyPlan& modify, RowSink& sink) {
+  if (!modify.merge_actions.empty()) return execute_merge(execution, modify, sink);
   if (modify.target.table->partition_key) {
     PartitionWriter writer(execution, modify.target, sink, nullptr,
                            modify.update ? &*modify.update : nullptr);

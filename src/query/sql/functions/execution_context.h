@@ -117,6 +117,7 @@ struct ExecutionContext {
   std::vector<DeferredCheck>* deferred_checks = nullptr;  // Only the execution that commits needs them.
   RoleId role_id = kAdministratorRoleId;                  // Whose privileges the statement has.
   PlacementStamps* placement_stamps = nullptr;            // Only a writer has them.
+  ByteSpan constraint_modes;                              // An encoded ConstraintModes, or empty.
 };
 
 class RowSink {

@@ -292,7 +292,7 @@ void check_nesting_depth(std::span<const Token> tokens) {
 
 ParameterizedText parameterize_literals(std::span<const Token> tokens) {
   constexpr size_t kMaxLiteralCount = 65535;
-  if (!is_any_word(tokens[0], {"select", "insert", "update", "delete", "with"})) return {};
+  if (!is_any_word(tokens[0], {"select", "insert", "update", "delete", "merge", "with"})) return {};
   bool has_ordering = false;
   for (size_t index = 1; index < tokens.size(); ++index) {
     const Token& previous = tokens[index - 1];

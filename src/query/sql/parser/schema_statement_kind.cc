@@ -24,10 +24,11 @@ Statement classify_alter_table(const PgQuery__AlterTableStmt& node) {
   const PgQuery__AlterTableCmd& first_command = *node.cmds[0]->alter_table_cmd;
   statement.is_concurrent = first_command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DetachPartition &&
                             first_command.def->partition_cmd->concurrent != 0;
-  statement.drops_only_constraints =
-      std::ranges::all_of(NodeList(node.cmds, node.n_cmds), [](const Node* command) {
-        return command->alter_table_cmd->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint;
-      });
+  for (const Node* command : NodeList(node.cmds, node.n_cmds)) {
+    if (command->alter_table_cmd->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint)
+      statement.constraint_names.push_back({node.relation->schemaname, command->alter_table_cmd->name});
+  }
+  statement.drops_only_constraints = statement.constraint_names.size() == node.n_cmds;
   return statement;
 }
 

@@ -61,6 +61,8 @@ Statement classify_row_command(const Node& node) {
       return make_row_write_statement(kUpdate, "UPDATE", node.update_stmt->n_returning_list > 0);
     case PG_QUERY__NODE__NODE_DELETE_STMT:
       return make_row_write_statement(kDelete, "DELETE", node.delete_stmt->n_returning_list > 0);
+    case PG_QUERY__NODE__NODE_MERGE_STMT:
+      return make_write_statement(kUpdate, "MERGE");
     default:
       return {};
   }
@@ -157,6 +159,14 @@ Statement classify_set_statement(const PgQuery__VariableSetStmt& node) {
   return statement;
 }
 
+Statement classify_set_constraints(const PgQuery__ConstraintsSetStmt& node) {
+  Statement statement{
+      .kind = kSetConstraints, .command_tag = "SET CONSTRAINTS", .defers_constraints = node.deferred != 0};
+  for (const Node* name : NodeList(node.constraints, node.n_constraints))
+    statement.constraint_names.push_back(get_relation_name(*name->range_var));
+  return statement;
+}
+
 Statement classify_discard_statement(const PgQuery__DiscardStmt& node) {
   switch (node.target) {
     case PG_QUERY__DISCARD_MODE__DISCARD_PLANS:
@@ -217,6 +227,7 @@ Statement classify_statement(const Node& node) {
     case PG_QUERY__NODE__NODE_INSERT_STMT:
     case PG_QUERY__NODE__NODE_UPDATE_STMT:
     case PG_QUERY__NODE__NODE_DELETE_STMT:
+    case PG_QUERY__NODE__NODE_MERGE_STMT:
       return classify_row_statement(node);
     case PG_QUERY__NODE__NODE_EXPLAIN_STMT:
       return classify_explain_statement(*node.explain_stmt);
@@ -239,11 +250,7 @@ Statement classify_statement(const Node& node) {
     case PG_QUERY__NODE__NODE_DISCARD_STMT:
       return classify_discard_statement(*node.discard_stmt);
     case PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT:
-      // Every key keeps its initial mode, so only IMMEDIATE has something to do.
-      if (node.constraints_set_stmt->deferred != 0 && node.constraints_set_stmt->n_constraints > 0)
-        throw_unsupported("SET CONSTRAINTS that defers a named constraint");
-      return {.kind = node.constraints_set_stmt->deferred != 0 ? kNoOperation : kCheckConstraints,
-              .command_tag = "SET CONSTRAINTS"};
+      return classify_set_constraints(*node.constraints_set_stmt);
     case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
       return {.kind = kNoOperation, .command_tag = "UNLISTEN"};
     case PG_QUERY__NODE__NODE_VACUUM_STMT:

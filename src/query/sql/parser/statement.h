@@ -9,6 +9,7 @@
 
 #include "query/sql/parser/scanner.h"
 #include "query/sql/types/bounded_cache.h"
+#include "query/sql/types/qualified_name.h"
 #include "query/sql/types/types.h"
 
 namespace redoguard::sql {
@@ -21,7 +22,7 @@ enum class StatementKind : uint8_t {
   // These kinds are planned and executed.
   kSelect,
   kInsert,
-  kUpdate,
+  kUpdate,  // Also MERGE.
   kDelete,
   kCopyFrom,
   kCopyTo,
@@ -53,9 +54,9 @@ enum class StatementKind : uint8_t {
   kMove,
   kCloseCursor,
   kLockTable,
-  kCheckConstraints,  // SET CONSTRAINTS ... IMMEDIATE.
-  kNoOperation,       // ANALYZE, and statements that discard state which no session has.
-  kUnsupported,       // Valid SQL outside the subset: answer with throw_unsupported(name).
+  kSetConstraints,
+  kNoOperation,  // ANALYZE, and statements that discard state which no session has.
+  kUnsupported,  // Valid SQL outside the subset: answer with throw_unsupported(name).
 };
 
 [[nodiscard]] constexpr bool is_planned(StatementKind kind) { return kind <= StatementKind::kChangeObject; }
@@ -102,6 +103,9 @@ struct Statement {
   std::optional<bool> is_read_only;
   std::optional<std::string> isolation_level;   // Such as "read committed".
   std::vector<std::string> truncation_notices;  // For identifiers above kMaxNameSize.
+  // kSetConstraints: empty for ALL. kAlterTable: the constraints that it drops.
+  std::vector<QualifiedName> constraint_names;
+  bool defers_constraints = false;
   SessionCommand command;
   size_t memory_size = 0;
 };

@@ -71,6 +71,7 @@ void plan_command(Planner& planner, const Node& node, std::string_view text) {
       plan_write_statement(planner, node);
       break;
     case PG_QUERY__NODE__NODE_UPDATE_STMT:
+    case PG_QUERY__NODE__NODE_MERGE_STMT:
       kind = StatementKind::kUpdate;
       plan_write_statement(planner, node);
       break;

@@ -59,7 +59,16 @@ struct InsertPlan {
   bool names_arbiter = false;  // ON CONFLICT has a target.
 };
 
-// UPDATE and DELETE.
+// A WHEN clause of MERGE. One that does something, and has neither `insert` nor `update`, deletes.
+struct MergeAction {
+  bool is_matched = false;
+  bool does_nothing = false;
+  std::optional<Expression> condition;  // The planner moves it into ModifyPlan::input.
+  std::optional<InsertPlan> insert;
+  std::optional<RowUpdate> update;
+};
+
+// UPDATE, DELETE and MERGE.
 struct ModifyPlan {
   WriteTarget target;
   // A statement on one table changes each row when `source` has found it. Any other gets the key and the new
@@ -68,6 +77,9 @@ struct ModifyPlan {
   std::optional<PlanNode> input;
   size_t row_key_register = 0;
   std::optional<RowUpdate> update;
+  // MERGE has these in place of `update`. For each row of `input`, that register has the index of its action.
+  std::vector<MergeAction> merge_actions;
+  size_t action_register = 0;
 };
 
 // An item of WITH that writes.

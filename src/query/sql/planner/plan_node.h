@@ -59,7 +59,7 @@ struct FilterNode {
 };
 
 struct ProjectNode {
-  std::vector<Expression> values;
+  std::vector<Expression> values;  // Each may read the results of the earlier ones.
   size_t first_register = 0;
 };
 

@@ -88,6 +88,7 @@ void Planner::open_write_target(const PgQuery__RangeVar& relation, Source& sourc
 
 void Planner::bind_with_write(const Node& node, WithItem& item) {
   if (plan.kind == StatementKind::kCopyTo) throw_unsupported("COPY of a statement that writes");
+  if (node.node_case == PG_QUERY__NODE__NODE_MERGE_STMT) throw_unsupported("MERGE in WITH");
   plan.kind = StatementKind::kUpdate;
   BoundWrite write = bind_write(*this, node);
   WriteTarget& target =

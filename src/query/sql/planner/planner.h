@@ -18,10 +18,11 @@ struct TableRequired {
 // nullptr for a view.
 using TableMap = std::map<QualifiedName, std::shared_ptr<const Table>>;
 
-// An INSERT, UPDATE or DELETE between binding and planning.
+// An INSERT, UPDATE, DELETE or MERGE between binding and planning.
 struct BoundWrite {
   std::variant<InsertPlan, ModifyPlan> operation;
-  // The rows of INSERT ... SELECT, or the target, FROM and WHERE of an UPDATE or DELETE.
+  // The rows of INSERT ... SELECT, or the target, FROM and WHERE of an UPDATE or DELETE, or the join of
+  // MERGE.
   std::optional<Query> query;
   std::vector<NamedExpression> returning;
   const WithItem* with_item = nullptr;
@@ -80,7 +81,7 @@ void plan_select(Planner& planner, const PgQuery__SelectStmt& node);
 // Selects the given columns of `source`, which has its table.
 void plan_table_scan(Planner& planner, Source source, std::span<const size_t> columns);
 
-// In write_binder.cc. `node` is an INSERT, UPDATE or DELETE.
+// In write_binder.cc. `node` is an INSERT, UPDATE, DELETE or MERGE.
 [[nodiscard]] BoundWrite bind_write(Planner& planner, const Node& node);
 
 // In write_privileges.cc. These record the privileges that a write needs on its target.

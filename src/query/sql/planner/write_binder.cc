@@ -25,14 +25,13 @@ void check_assignable(const Column& column, const std::optional<Expression>& val
 }
 
 // Applies OVERRIDING to the values of one row.
-void check_inserted_row(const PgQuery__InsertStmt& node, InsertPlan& insert) {
+void check_inserted_row(PgQuery__OverridingKind overriding, InsertPlan& insert) {
   for (size_t position = 0; position < insert.target_columns.size(); ++position) {
     const Column& column = insert.target.table->columns[insert.target_columns[position]];
     std::optional<Expression>& value = insert.rows.back()[position];
-    if (column.identity != Identity::kNone &&
-        node.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE)
+    if (column.identity != Identity::kNone && overriding == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE)
       value.reset();
-    check_assignable(column, value, node.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE);
+    check_assignable(column, value, overriding == PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE);
   }
 }
 
@@ -89,20 +88,37 @@ Query bind_inserted_query(QueryBinder& binder, const PgQuery__InsertStmt& node, 
       return binder.coerce_for_assignment(binder.lower_expression(std::move(output)), table.columns[index]);
     }));
   }
-  check_inserted_row(node, insert);
+  check_inserted_row(node.override, insert);
   return query;
+}
+
+void bind_target_columns(NodeList columns, InsertPlan& insert) {
+  std::vector<std::string> names;
+  for (const Node* column : columns) {
+    require_only_fields(column->res_target->base, {"name"});
+    names.emplace_back(column->res_target->name);
+  }
+  insert.target_columns = insert.target.table->get_column_indexes(names);
+}
+
+void bind_inserted_row(QueryBinder& binder, NodeList values, bool has_column_list,
+                       PgQuery__OverridingKind overriding, InsertPlan& insert) {
+  const Table& table = *insert.target.table;
+  std::vector<std::optional<Expression>>& row = insert.rows.emplace_back();
+  for (const Node* item : values) row.push_back(bind_value(binder, *item, "VALUES"));
+  check_value_count(table, has_column_list, row.size(), insert);
+  for (size_t position = 0; position < row.size(); ++position) {
+    if (row[position])
+      row[position] = binder.coerce_for_assignment(std::move(*row[position]),
+                                                   table.columns[insert.target_columns[position]]);
+  }
+  check_inserted_row(overriding, insert);
 }
 
 // Returns the query of INSERT ... SELECT.
 std::optional<Query> bind_inserted_rows(QueryBinder& binder, const PgQuery__InsertStmt& node,
                                         InsertPlan& insert) {
-  const Table& table = *insert.target.table;
-  std::vector<std::string> names;
-  for (const Node* column : NodeList(node.cols, node.n_cols)) {
-    require_only_fields(column->res_target->base, {"name"});
-    names.emplace_back(column->res_target->name);
-  }
-  insert.target_columns = table.get_column_indexes(names);
+  bind_target_columns({node.cols, node.n_cols}, insert);
   if (node.select_stmt == nullptr) {
     insert.rows.emplace_back();  // DEFAULT VALUES.
     return std::nullopt;
@@ -112,18 +128,9 @@ std::optional<Query> bind_inserted_rows(QueryBinder& binder, const PgQuery__Inse
       source.limit_count != nullptr || source.limit_offset != nullptr)
     return bind_inserted_query(binder, node, insert);
   require_only_fields(source.base, {"values_lists"});
-  for (const Node* list : NodeList(source.values_lists, source.n_values_lists)) {
-    std::vector<std::optional<Expression>>& row = insert.rows.emplace_back();
-    for (const Node* item : NodeList(list->list->items, list->list->n_items))
-      row.push_back(bind_value(binder, *item, "VALUES"));
-    check_value_count(table, !names.empty(), row.size(), insert);
-    for (size_t position = 0; position < row.size(); ++position) {
-      if (row[position])
-        row[position] = binder.coerce_for_assignment(std::move(*row[position]),
-                                                     table.columns[insert.target_columns[position]]);
-    }
-    check_inserted_row(node, insert);
-  }
+  for (const Node* list : NodeList(source.values_lists, source.n_values_lists))
+    bind_inserted_row(binder, {list->list->items, list->list->n_items}, node.n_cols > 0, node.override,
+                      insert);
   return std::nullopt;
 }
 
@@ -249,9 +256,72 @@ BoundWrite bind_modification(Planner& planner, const Statement& node, NodeList f
   return {std::move(modify), std::move(query), std::move(returning)};
 }
 
+MergeAction bind_merge_action(QueryBinder& binder, const PgQuery__MergeWhenClause& node,
+                              const WriteTarget& target) {
+  MergeAction action{.is_matched = node.matched != 0,
+                     .does_nothing = node.command_type == PG_QUERY__CMD_TYPE__CMD_NOTHING};
+  if (node.condition != nullptr) action.condition = binder.bind_condition(*node.condition, "WHEN");
+  const NodeList columns(node.target_list, node.n_target_list);
+  if (action.does_nothing) {
+    binder.access.describe_write_target(*target.table);
+    binder.access.add_table_read(*target.table);
+  } else if (action.is_matched) {
+    ModifyPlan modify{target};
+    if (!columns.empty()) modify.update = bind_assignments(binder, *target.table, columns);
+    describe_write_privileges(binder.access, modify);
+    action.update = std::move(modify.update);
+  } else {
+    InsertPlan& insert = action.insert.emplace(InsertPlan{target});
+    bind_target_columns(columns, insert);
+    bind_inserted_row(binder, {node.values, node.n_values}, !columns.empty(), node.override, insert);
+    describe_write_privileges(binder.access, insert);
+  }
+  return action;
+}
+
+// The clauses of one kind, in their order.
+std::vector<const PgQuery__MergeWhenClause*> list_merge_clauses(const PgQuery__MergeStmt& node,
+                                                                bool is_matched) {
+  std::vector<const PgQuery__MergeWhenClause*> clauses;
+  for (const Node* item : NodeList(node.merge_when_clauses, node.n_merge_when_clauses)) {
+    if ((item->merge_when_clause->matched != 0) != is_matched) continue;
+    if (!clauses.empty() && clauses.back()->condition == nullptr)
+      throw_error(sqlstate::kSyntaxError,
+                  "unreachable WHEN clause specified after unconditional WHEN clause");
+    clauses.push_back(item->merge_when_clause);
+  }
+  return clauses;
+}
+
+BoundWrite bind_merge(Planner& planner, const PgQuery__MergeStmt& node) {
+  if (node.with_clause != nullptr && node.with_clause->recursive != 0)
+    throw_error(sqlstate::kSyntaxError, "WITH RECURSIVE is not supported for MERGE statement");
+  QueryBinder& binder = planner.binder;
+  Query query;
+  QueryBinder::Scope scope(binder, query);
+  binder.bind_with_clause(node.with_clause);
+  const auto matched_clauses = list_merge_clauses(node, true);
+  const auto unmatched_clauses = list_merge_clauses(node, false);
+  Source opened_target;
+  planner.open_write_target(*node.relation, opened_target);
+  binder.bind_merge_join(node, std::move(opened_target), get_target_name(*node.relation),
+                         unmatched_clauses.empty() ? JoinKind::kInner : JoinKind::kLeft);
+  const Source& target = query.sources[0].joined_sources[1];
+  ModifyPlan merge{.target = {target.table, target.table_index, target.columns.begin},
+                   .row_key_register = *target.row_key_register};
+  for (const auto* clause : matched_clauses)
+    merge.merge_actions.push_back(bind_merge_action(binder, *clause, merge.target));
+  scope.remove_last_relation();
+  for (const auto* clause : unmatched_clauses)
+    merge.merge_actions.push_back(bind_merge_action(binder, *clause, merge.target));
+  binder.finish_query();
+  return {std::move(merge), std::move(query)};
+}
+
 }  // namespace
 
 BoundWrite bind_write(Planner& planner, const Node& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_MERGE_STMT) return bind_merge(planner, *node.merge_stmt);
   if (node.node_case == PG_QUERY__NODE__NODE_INSERT_STMT) return bind_insert(planner, *node.insert_stmt);
   if (node.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT) {
     const PgQuery__UpdateStmt& update = *node.update_stmt;

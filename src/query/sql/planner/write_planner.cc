@@ -91,7 +91,72 @@ void plan_modified_rows(Planner& planner, ModifyPlan& modify, Query& query) {
   modify.input = planner.make_node(MaterializeNode{{saved.begin(), saved.end()}}, std::move(node));
 }
 
+// The index of the first action whose condition holds. It is NULL if there is none, or if that does nothing.
+Expression plan_action_choice(Planner& planner, ModifyPlan& merge) {
+  const Type boolean{TypeId::kBoolean};
+  const Expression is_unmatched = make_operation(
+      ExpressionKind::kIsNull, boolean,
+      make_list(make_reference(ExpressionKind::kColumn, {TypeId::kBytea}, merge.row_key_register)));
+  std::vector<Expression> arguments;
+  for (int64_t index = 0; MergeAction & action : merge.merge_actions) {
+    std::vector<Expression> conjuncts{
+        action.is_matched ? make_operation(ExpressionKind::kNot, boolean, {is_unmatched}) : is_unmatched};
+    if (action.condition) {
+      prepare_value(planner, *action.condition);
+      conjuncts.push_back(std::exchange(*action.condition, {}));
+    }
+    arguments.push_back(*join_conjuncts(std::move(conjuncts)));
+    arguments.push_back(
+        make_constant({TypeId::kBigint}, action.does_nothing ? Value() : Value::make_integer(index)));
+    ++index;
+  }
+  arguments.emplace_back();
+  return make_operation(ExpressionKind::kCase, {TypeId::kBigint}, std::move(arguments));
+}
+
+// Chooses the action of each joined row, and computes the values of that action, before the first row
+// changes.
+void plan_merge(Planner& planner, ModifyPlan& merge, Query& query) {
+  if (planner.body.tables[merge.target.table_index].retains_changed_rows)
+    throw_unsupported("MERGE with a WITH query that writes, and another use of its target table");
+  merge.action_register = planner.binder.allocate_registers(1).begin;
+  const Expression action_index =
+      make_reference(ExpressionKind::kColumn, {TypeId::kBigint}, merge.action_register);
+  ProjectNode projection{.first_register = merge.action_register};
+  projection.values.push_back(plan_action_choice(planner, merge));
+  RegisterSet saved{merge.row_key_register, merge.action_register};
+  for (int64_t index = 0; MergeAction & action : merge.merge_actions) {
+    const Expression is_chosen =
+        make_operation(ExpressionKind::kComparison, {TypeId::kBoolean},
+                       {action_index, make_constant({TypeId::kBigint}, Value::make_integer(index++))},
+                       TypeId::kBigint, kEqual);
+    const auto project_value = [&](Expression& value) {
+      prepare_value(planner, value);
+      const size_t value_register = *saved.insert(planner.binder.allocate_registers(1).begin).first;
+      const Type type = value.type;
+      Expression result = std::exchange(value, make_reference(ExpressionKind::kColumn, type, value_register));
+      projection.values.push_back(
+          make_operation(ExpressionKind::kCase, type, make_list(is_chosen, std::move(result), Expression{})));
+    };
+    if (action.update) {
+      for (auto& [column_index, value] : action.update->assignments) project_value(value);
+    } else if (action.insert) {
+      for (std::optional<Expression>& value : action.insert->rows[0]) {
+        if (value) project_value(*value);
+      }
+      plan_defaults(planner, *action.insert);
+    }
+  }
+  RegisterSet required{merge.row_key_register};
+  for (const Expression& value : projection.values) add_registers(value, required);
+  required.erase(merge.action_register);
+  PlanNode node =
+      planner.make_node(std::move(projection), plan_from_clause(planner, query, std::move(required)).root);
+  merge.input = planner.make_node(MaterializeNode{{saved.begin(), saved.end()}}, std::move(node));
+}
+
 void plan_modification(Planner& planner, ModifyPlan& modify, Query& query) {
+  if (!modify.merge_actions.empty()) return plan_merge(planner, modify, query);
   const Table& table = *modify.target.table;
   const bool uses_partition_list = table.partition_key || (table.partition && table.partition->is_default);
   const bool is_simple = !uses_partition_list && query.sources.size() == 1 &&

@@ -101,6 +101,7 @@ void RoutineBuilder::add_statement_effect(const Node& root) {
     case PG_QUERY__NODE__NODE_INSERT_STMT:
     case PG_QUERY__NODE__NODE_UPDATE_STMT:
     case PG_QUERY__NODE__NODE_DELETE_STMT:
+    case PG_QUERY__NODE__NODE_MERGE_STMT:
       return add_effect(has_locking_clause(root) ? CallEffect::kLocksRows : CallEffect::kNone);
     default:
       return add_effect(CallEffect::kChangesSchema);
@@ -117,7 +118,8 @@ RoutineSql RoutineBuilder::make_sql(std::string text) {
   visit_nodes(tree.get_root().base, [&](const Node& node) {
     if (node.node_case == PG_QUERY__NODE__NODE_INSERT_STMT ||
         node.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT ||
-        node.node_case == PG_QUERY__NODE__NODE_DELETE_STMT) {
+        node.node_case == PG_QUERY__NODE__NODE_DELETE_STMT ||
+        node.node_case == PG_QUERY__NODE__NODE_MERGE_STMT) {
       add_effect(CallEffect::kWrites);
     } else if (node.node_case == PG_QUERY__NODE__NODE_PARAM_REF) {
       positional_count = std::max<size_t>(positional_count, node.param_ref->number);
