@@ -10,6 +10,8 @@ namespace {
 // writes.
 constexpr int kObservationThresholdCount = 3;
 constexpr Duration kMaxSampleGap = 1s;
+// A sample counts only if the own log has answered within the threshold divided by this.
+constexpr int kResponseTimeDivisor = 8;
 // A drain waits for an append for at most this many times the threshold, unless a peer is slow too.
 constexpr int kDrainThresholdCount = kObservationThresholdCount + 1;
 static_assert((kDrainThresholdCount + 1) * failure_timing::kSlowAppendThreshold +
@@ -91,8 +93,11 @@ Task<bool> DrainController::is_own_writer_slow(Duration threshold) {
   if (!member_.is_member() || view.record.role != SiteRole::kPrimary || view.members.size() < 2) {
     co_return false;
   }
+  const TimePoint request_time = loop_.get_time();
   const Result<WriterStatus> writer = co_await request_writer_status();
-  if (!writer) co_return false;
+  // A log that waits for a core also reads the responses of storage late.
+  if (!writer || loop_.get_time() - request_time > settings_.slow_append_threshold / kResponseTimeDivisor)
+    co_return false;
   const uint64_t excess_size =
       writer->pending_append_size - std::min(writer->pending_append_size, kOrdinaryAppendSize);
   co_return writer->oldest_append_age >= threshold + excess_size / kMebibyte* kDurationPerMebibyte;

@@ -26,7 +26,9 @@ class DrainControllerTest : public testing::Test {
       storage_.send_response(responder, EmptyResponse{});
     });
     own_log_.handle_request<GetWriterStatus>([this](GetWriterStatus, auto responder) {
-      own_log_.send_response(responder, make_status(max_own_append_age_));
+      response_timer_ = loop_.create_timer(
+          [this, responder] { own_log_.send_response(responder, make_status(max_own_append_age_)); });
+      response_timer_->start_after(own_response_delay_);
     });
     peer_log_.handle_request<GetWriterStatus>([this](GetWriterStatus, auto responder) {
       peer_connections_.insert(responder.peer);
@@ -55,6 +57,8 @@ class DrainControllerTest : public testing::Test {
   const TimePoint start_time_ = loop_.get_time();
   Duration max_own_append_age_ = 300ms;
   Duration max_peer_append_age_{};
+  Duration own_response_delay_{};
+  std::unique_ptr<Timer> response_timer_;
   bool has_left_ = false;
   std::set<PeerId> peer_connections_;
   InstanceIdentity identity_{.site = "a", .instance = {1}};
@@ -71,6 +75,15 @@ TEST_F(DrainControllerTest, LateResponseKeepsTheConnectionAndCausesNoDrain) {
   EXPECT_FALSE(controller_.is_draining());
 
   link.extra_delay = {};
+  environment_.get_scheduler().run_for(2s);
+  EXPECT_TRUE(controller_.is_draining());
+}
+
+TEST_F(DrainControllerTest, OldAppendOfALogThatWaitsForACoreCausesNoDrain) {
+  own_response_delay_ = 110ms;
+  EXPECT_FALSE(environment_.get_scheduler().run_until([this] { return controller_.is_draining(); }, 5s));
+
+  own_response_delay_ = {};
   environment_.get_scheduler().run_for(2s);
   EXPECT_TRUE(controller_.is_draining());
 }
