@@ -25,6 +25,10 @@ UPDATE items SET id = id + 10 FROM (VALUES (5)) chosen (chosen_id) WHERE id = ch
 DELETE FROM items WHERE id = 6 RETURNING id, amount
 WITH first AS (INSERT INTO items (id) VALUES (7) RETURNING id) INSERT INTO items (id) SELECT id + 1 FROM first WHERE false
 SELECT * FROM take_calls()
+MERGE INTO items USING (VALUES (1), (2), (9)) source (id) ON items.id = source.id WHEN MATCHED AND source.id = 1 THEN DELETE WHEN MATCHED THEN DO NOTHING WHEN NOT MATCHED THEN DO NOTHING
+MERGE INTO items USING (VALUES (2)) source (id) ON items.id = source.id WHEN MATCHED AND source.id = 1 THEN DELETE WHEN MATCHED THEN UPDATE SET amount = 3 WHEN NOT MATCHED THEN INSERT (id) VALUES (source.id)
+MERGE INTO items USING (VALUES (9)) source (id) ON items.id = source.id WHEN NOT MATCHED THEN INSERT (id) VALUES (source.id)
+SELECT * FROM take_calls()
 BEGIN
 INSERT INTO items (id) VALUES (20)
 SAVEPOINT before_error
@@ -79,6 +83,7 @@ UPDATE items SET code = 'old', amount = 9 WHERE id = 4 RETURNING *
 UPDATE items SET amount = 2 WHERE id IN (6, 103) RETURNING *
 INSERT INTO items (id, code) VALUES (1, 'rnd') ON CONFLICT (id) DO UPDATE SET amount = excluded.amount + 1, code = 'key' RETURNING *
 INSERT INTO items (id) VALUES (4) ON CONFLICT (id) DO UPDATE SET code = 'ski' RETURNING *
+MERGE INTO items USING (VALUES (6, 'key'), (8, 'ski'), (9, 'rnd')) source (id, code) ON items.id = source.id WHEN MATCHED THEN UPDATE SET code = source.code WHEN NOT MATCHED THEN INSERT (id, code) VALUES (source.id, source.code)
 SELECT id FROM items WHERE note = 'three'
 TABLE items
 CREATE FUNCTION return_new() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'
@@ -129,7 +134,7 @@ UPDATE parents SET id = 5 WHERE id = 3
 SELECT id, parent_id, token IS NULL FROM children
 DELETE FROM parents WHERE id > 1
 SELECT * FROM take_calls()
-DELETE FROM parents WHERE id = 1
+MERGE INTO parents USING (VALUES (1)) source (id) ON parents.id = source.id WHEN MATCHED THEN DELETE
 TRUNCATE parents CASCADE
 SELECT entry FROM calls
 TRUNCATE calls

@@ -70,9 +70,9 @@ TriggerQueue::StatementKey make_statement_key(const TriggerCall& call) {
 }
 
 void run_statement_triggers(Execution& execution, const WriteTarget& target, bool is_before) {
-  // The order of the first two is that of INSERT ... ON CONFLICT DO UPDATE.
-  for (const TriggerEvent event : {is_before ? kInsertEvent : kUpdateEvent,
-                                   is_before ? kUpdateEvent : kInsertEvent, kDeleteEvent, kTruncateEvent}) {
+  std::array events{kInsertEvent, kUpdateEvent, kDeleteEvent, kTruncateEvent};
+  if (!is_before) std::ranges::reverse(events);
+  for (const TriggerEvent event : events) {
     for (const PlannedTrigger& planned : target.triggers) {
       const TriggerCall call{*target.table, *planned.trigger, event};
       if (!is_trigger_due(execution, planned, call, is_before, false)) continue;

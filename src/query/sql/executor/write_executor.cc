@@ -739,10 +739,8 @@ class PartitionWriter {
 // Inserts each row of a query into a table without defaults, keys and triggers.
 class InsertingSink final : public RowSink {
  public:
-  InsertingSink(Execution& execution, const Table& table)
-      : execution_(execution),
-        insert_{{&table, execution.query->add_partition(table, SIZE_MAX)}},
-        writer_(execution, insert_.target, *this) {}
+  InsertingSink(Execution& execution, const InsertPlan& insert)
+      : execution_(execution), insert_(insert), writer_(execution, insert.target, *this) {}
 
   void write_row(std::span<const Value> values) override {
     ExecutionBuffers& buffers = execution_.buffers;
@@ -758,7 +756,7 @@ class InsertingSink final : public RowSink {
 
  private:
   Execution& execution_;
-  const InsertPlan insert_;
+  const InsertPlan& insert_;
   RowWriter writer_;
 };
 
@@ -879,7 +877,10 @@ uint64_t execute_insert(Execution& execution, const InsertPlan& insert, ByteSpan
 
 uint64_t insert_result_rows(Execution& execution, const Table& table,
                             absl::FunctionRef<void(RowSink&)> run_query) {
-  InsertingSink sink(execution, table);
+  InsertPlan insert;
+  insert.target.table = &table;
+  insert.target.table_index = execution.query->add_partition(table, SIZE_MAX);
+  InsertingSink sink(execution, insert);
   run_query(sink);
   return sink.get_row_count();
 }

@@ -22,13 +22,17 @@ bool assigns_any_column(const Table& table, const RowUpdate& update, std::span<c
                              [&](const auto& assignment) -> bool { return is_watched[assignment.first]; });
 }
 
-// `update` is nullptr unless `events` has kUpdateEvent.
-void plan_target_triggers(Planner& planner, WriteTarget& target, uint8_t events, RowUpdate* update) {
+// `updates` is empty unless `events` has kUpdateEvent.
+void plan_target_triggers(Planner& planner, WriteTarget& target, uint8_t events,
+                          std::span<RowUpdate* const> updates) {
   const Table& table = *target.table;
   bool may_change_any_column = false;
   for (const Trigger& trigger : table.triggers) {
+    const auto assigns_listed_column = [&](const RowUpdate* update) {
+      return assigns_any_column(table, *update, trigger.columns);
+    };
     auto trigger_events = static_cast<uint8_t>(trigger.events & events);
-    if (update != nullptr && !trigger.columns.empty() && !assigns_any_column(table, *update, trigger.columns))
+    if (!trigger.columns.empty() && std::ranges::none_of(updates, assigns_listed_column))
       trigger_events &= ~kUpdateEvent;
     if (trigger_events == 0 || !trigger.is_enabled) continue;
     target.triggers.push_back({&trigger, trigger_events, planner.binder.compile_trigger(trigger)});
@@ -37,23 +41,41 @@ void plan_target_triggers(Planner& planner, WriteTarget& target, uint8_t events,
     may_change_any_column |=
         trigger.is_before && trigger.is_row_level && (trigger_events & kUpdateEvent) != 0;
   }
-  if (update != nullptr && may_change_any_column)
-    *update = plan_row_update(table, std::move(update->assignments), true);
-  planner.may_cascade |= !table.referenced_columns.empty() &&
-                         (update != nullptr ? update->affects_references : events == kDeleteEvent);
+  bool may_change_key = (events & kDeleteEvent) != 0;
+  for (RowUpdate* update : updates) {
+    if (may_change_any_column) *update = plan_row_update(table, std::move(update->assignments), true);
+    may_change_key |= update->affects_references;
+  }
+  planner.may_cascade |= may_change_key && !table.referenced_columns.empty();
+}
+
+void plan_merge_triggers(Planner& planner, ModifyPlan& merge) {
+  uint8_t events = 0;
+  std::vector<RowUpdate*> updates;
+  for (MergeAction& action : merge.merge_actions) {
+    if (!action.does_nothing)
+      events |= action.insert ? kInsertEvent : action.update ? kUpdateEvent : kDeleteEvent;
+    if (action.update) updates.push_back(&*action.update);
+  }
+  plan_target_triggers(planner, merge.target, events, updates);
+  for (MergeAction& action : merge.merge_actions) {
+    if (action.insert) plan_triggers(planner, *action.insert);
+  }
 }
 
 }  // namespace
 
 void plan_triggers(Planner& planner, InsertPlan& insert) {
-  if (insert.conflict_action == ConflictAction::kUpdate)
-    return plan_target_triggers(planner, insert.target, kInsertEvent | kUpdateEvent, &insert.conflict_update);
-  plan_target_triggers(planner, insert.target, kInsertEvent, nullptr);
+  if (insert.conflict_action != ConflictAction::kUpdate)
+    return plan_target_triggers(planner, insert.target, kInsertEvent, {});
+  plan_target_triggers(planner, insert.target, kInsertEvent | kUpdateEvent,
+                       std::array{&insert.conflict_update});
 }
 
 void plan_triggers(Planner& planner, ModifyPlan& modify) {
-  plan_target_triggers(planner, modify.target, modify.update ? kUpdateEvent : kDeleteEvent,
-                       modify.update ? &*modify.update : nullptr);
+  if (!modify.merge_actions.empty()) return plan_merge_triggers(planner, modify);
+  if (!modify.update) return plan_target_triggers(planner, modify.target, kDeleteEvent, {});
+  plan_target_triggers(planner, modify.target, kUpdateEvent, std::array{&*modify.update});
 }
 
 }  // namespace redoguard::sql

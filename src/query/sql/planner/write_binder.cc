@@ -315,6 +315,7 @@ BoundWrite bind_merge(Planner& planner, const PgQuery__MergeStmt& node) {
   for (const auto* clause : unmatched_clauses)
     merge.merge_actions.push_back(bind_merge_action(binder, *clause, merge.target));
   binder.finish_query();
+  plan_triggers(planner, merge);
   return {std::move(merge), std::move(query)};
 }
 
