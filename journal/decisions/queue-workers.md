@@ -47,7 +47,8 @@ The run that takes the locks records hashes of the rows that `SKIP LOCKED` got a
 The first test of a function showed that `SELECT INTO` read a second row to avoid an exception, and so hid a job from the other workers. It now stops at the first row if the plan tries locks.
 
 On a machine with a load average of about 200, the ledger passed at 300 payments/s with five times its share of workers and no retry. Twelve workers on four instances drained
-60,000 rows, 100 to 3,000 at a time, without an error or a repeated row.
+60,000 rows, 100 to 3,000 at a time, without an error or a repeated row. At 2,000 payments/s in memory-backed storage, three alternating runs took 169, 196 and 184 µs of writer CPU per payment
+with the workers, and 156, 179 and 189 µs without, setup included. One run with workers missed that rate, and so did one at 3,000/s. The load of the machine hides whether they were the cause.
 
 ## Advisory locks
 
