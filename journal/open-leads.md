@@ -17,14 +17,12 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | etcd | In 1 of 3 runs with two witnesses, site c down and a slow leader, commits stopped for at least 7.8 s |
 | Rejoin | A rewind seems to drop older retained redo, so a switchover to that site can force a seed of the third. After forks, exports listed up to 168 rows that the final primary kept |
 | Exports | The export of one 2.3 GiB transaction took 10 GiB of memory, and automatic exports run inside storage |
-| Retention | `base_repair` does not use `CheckpointReader` |
 | etcd | On saturated cores the leader can still move to the distant site. Once, with 700 ms links to the leader, commits stopped for 11 s because no election was requested |
 | Backup | An increment still verifies all shared files of its directory. `verify` does not compare a reference's own checksum when its frame is intact, does not resume inside one table's indexes, and reads from the applier without throttling |
 | Membership | Seen on a starved machine, with 2 instances: they left and joined repeatedly (`a connection to another instance broke`), and nothing committed for about a minute |
 | Random keys | A large UPDATE, DELETE or COPY locks whole buckets. A damaged page of a bucket stops inserts once its section needs a merge. The rows export prints all rows of a bucket with one changed page. The simulator's trees are too small to form buckets |
-| SQL | Ledgers that read one parent or reference table [commit on one instance](decisions/calls-on-the-writer.md). One disk image that is promoted by force twice without etcd gets the same [share of each sequence](decisions/sequences.md) |
 | Role changes | `kFencedStandbyGrants` has no scripted test |
-| Tests | With grants, `test_a_slow_member_stops_commits_for_less_than_two_seconds` needs no election, so it lacks a case under maximum performance. |
+| Tests | With grants, `test_a_slow_member_stops_commits_for_less_than_two_seconds` needs no election, so no test with a real etcd covers maximum performance |
 
 ## Closed leads
 
@@ -32,6 +30,8 @@ The testers, all models, left these. Each comes from reading unless it says othe
 |---|---|
 | Exports and `redo dump` omit changes of schemas, sequences, types and privileges | [Reproduced and fixed](bugs/export-omits-catalog-objects.md) |
 | Outcome recovery takes no hold | True, but no wrong answer, by reading: storage refuses a read of recycled redo, and the scan then reports 08007. It refuses a transaction only after it has read the whole range. The simulator runs with `min_retained_redo_size = 0` |
+| `base_repair` does not use `CheckpointReader` | True, and no fault found by reading: it reads no checkpoint, checks each page's checksum and SCN, and then that its source is unchanged |
+| Ledgers that read one parent table commit on one instance. Two copies of one disk get the same share of a sequence | Both are [documented limits](../docs/schema.md) |
 | Five leads about backups, two of them wrong answers around clock steps | [Reproduced and fixed](bugs/backup-time-leads.md) |
 | The `statement_timeout` of a repeated statement uses the wall clock | Reproduced and fixed |
 | `seed` writes no export for a standby that has not met an outdated change | Reproduced and fixed |

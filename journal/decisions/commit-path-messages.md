@@ -10,7 +10,7 @@ four acknowledgements and a notification to the receiver on b, and a report from
 
 ## Each change by itself
 
-75d5e83 has switches in shared memory. A driver changed them once per second at 90,000/s, four times per variant, with three session threads per instance. Latencies are medians of the p50 and p99 of 100 ms intervals, so they hide rare stalls.
+An experimental build had switches in shared memory. A driver changed them once per second at 90,000/s, four times per variant, with three session threads per instance. Latencies are medians of the p50 and p99 of 100 ms intervals, so they hide rare stalls.
 The load was close to saturation and one variant's backlog reaches the next, so **latency differences below about 5 ms are noise**.
 
 | Variant | p50/p99, ms | Logs; storage; writers, µs per payment | Decision |
@@ -41,7 +41,7 @@ A table rotation delays the commits of one interval of 100 ms by 40 to 78 ms, an
 
 ## Binding threads automatically failed
 
-Pinning from outside, with a plan for all processes, helps: 123,000/s against 103,000/s in one pair. eb97b58 tried it without coordination: a thread that is 30% busy and waits for a core moves to one that is 70% idle, and leaves it when contended.
+Pinning from outside, with a plan for all processes, helps: 123,000/s against 103,000/s in one pair. A later build tried it without coordination: a thread that is 30% busy and waits for a core moves to one that is 70% idle, and leaves it when contended.
 One paired run showed 14/27 ms against 30/57 ms, and I merged it. Whole runs then showed nothing:
 
 | Session threads | Peak with it; without | p99 at 80,000/s with it; without, ms | The busiest log loop's wait for a core at the peak |

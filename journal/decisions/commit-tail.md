@@ -60,7 +60,7 @@ Transactions with row locks do not count, because their queue says nothing about
 
 The peak is unchanged: the log loops save 4 µs, but the writer and the session threads are 92 to 95% busy.
 
-A second series, on a slower host, compared the same old build with `8182fa9`, which also has all other features of the release. [docs/performance.md](../../docs/performance.md) has the new figures.
+A second series, on a slower host, compared the same old build with a later build, which also has all other features of the release. [docs/performance.md](../../docs/performance.md) has the new figures.
 The old build had a p99 of 14.5, 12.5 and 41.6 ms at 60,000/s for 60 s, and of 118, 70.9 and 182 ms at 100,000/s. Its peak was 105,887, 104,472 and 101,012/s, at 179, 186 and 193 µs.
 Ten or eleven of its twelve rotations per minute had an interval above 35 ms; two runs of the new build had none.
 
@@ -68,8 +68,8 @@ Ten or eleven of its twelve rotations per minute had an interval above 35 ms; tw
 so the next rotation moves the executor, and the plan that follows contains the next such sample. All other runs executed on instance 1, which is also where `bench` truncates. The rule that corrects unused routes may have made that cycle more likely.
 `TRUNCATE` and `DROP` are no longer sampled. `CREATE TABLE` still is; a general fix would give no route to a tree with only a few samples.
 
-To provoke it, `bench` then got the primary's endpoints in reverse order, at 60,000/s for 20 s, alternating. `8182fa9` had stalls above 85 ms in four of four runs, and the cycle in one; its p99 was 135, 10.4, 15.6 and 246 ms.
-`51cd4e3`, with that change, had 11.4, 9.4, 10.7 and 14.8 ms, the last with 14 s of steal. One of its runs still stalled for 114 ms at the first rotation, with the loader's routes.
+To provoke it, `bench` then got the primary's endpoints in reverse order, at 60,000/s for 20 s, alternating. That later build had stalls above 85 ms in four of four runs, and the cycle in one; its p99 was 135, 10.4, 15.6 and 246 ms.
+With that change it had 11.4, 9.4, 10.7 and 14.8 ms, the last with 14 s of steal. One of its runs still stalled for 114 ms at the first rotation, with the loader's routes.
 
 ## No gain
 

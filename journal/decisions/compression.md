@@ -53,7 +53,7 @@ Such values now get fixed-width codes directly. Cells are as above, for values o
 |---|---|---|---|---|
 | zstd 1 | 3,043; 8.4; 4.6 | 3,045; 8.2; 4.7 | 2,037; 9.2; 3.1 | 1,839; 21.7; 4.7 |
 | Lookup tables and a full histogram | 3,035; 4.5; 2.2 | 3,035; 5.2; 2.2 | 2,037; 6.5; 2.1 | Rejected in 0.4 µs |
-| Lookup tables and a sampled histogram (`b325f2b`), while zstd took 11.6 µs | 3,035; 5.2; 3.1 | 3,035; 5.1; 3.1 | | Rejected in 0.4 µs |
+| Lookup tables and a sampled histogram, while zstd took 11.6 µs | 3,035; 5.2; 3.1 | 3,035; 5.1; 3.1 | | Rejected in 0.4 µs |
 | **Up to five ranges, in vectors of 16 bytes** | 3,015; 1.7; 0.8 | 3,015; 2.2; 1.1 | 2,019; 2.2; 0.8 | Rejected in 0.2 µs |
 
 We expected 3 µs from the tables. In one cluster at 27,000 payments/s, an instance without packing took 72, 77 and 75 µs of session time per offered payment, and two with it 59 to 68 µs.

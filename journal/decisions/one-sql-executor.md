@@ -28,7 +28,7 @@ The review's clearing day has 98 of 137 steps equal to PostgreSQL (38 before), a
 
 Instructions per payment in the timed part of `executor_benchmark ascending 20000 20000 1000` (callgrind, GCC 12, `-O2`):
 
-| | Before (a022a4a) | After | Change |
+| | Before | After | Change |
 |---|---|---|---|
 | Bind | 19,174 | 20,026 | +4.4% |
 | Build the request | 9,327 | 10,972 | +17.6% |

@@ -12,7 +12,7 @@ and the retry delivered the rows again. PostgreSQL commits, also at SERIALIZABLE
 | Make the producer wait (a predicate lock) | Fully serializable, but a payment would wait for a delivery, and a producer in the worker's thread would deadlock |
 | Verify only the first k rows, or only the locked rows | Ten lines, but it allows write skew: two workers move their rows into each other's queue, and both commit |
 | Full serializable snapshot isolation | Needs the read sets of all transactions on all instances, and of standbys |
-| Order the worker before the producer if no writer can tell | Built in commits 1fbb7f2 to 73bb2f8, and removed; see below |
+| Order the worker before the producer if no writer can tell | Built, and removed; see below |
 | **Keep 40001 for a plain `FOR UPDATE`, and offer `SKIP LOCKED`** | Chosen. That result is a subset by definition, so COMMIT need verify only the returned rows |
 
 ## The losing design

@@ -9,7 +9,7 @@ At 3 TB a checkpoint period has about a million changes for 20 million leaves, s
 ## Options
 
 A model ran the real tree code on pages in memory, with an LRU cache of 5/8 of `cache_size` and a checkpoint period in the proportion of 350,000 payments to 4 GiB. It inserted 8 million payments with
-values of 130 bytes, uniform debtors and no account updates, at a cache of 48 MiB, and measured the last quarter. These are bytes per payment, not rates. Commit 50d4851 has the model.
+values of 130 bytes, uniform debtors and no account updates, at a cache of 48 MiB, and measured the last quarter. These are bytes per payment, not rates. The model's code was not kept.
 
 | Design | Pages, MiB | Read | Page writes with double writes | Page changes in redo |
 |---|---|---|---|---|

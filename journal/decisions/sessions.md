@@ -117,4 +117,4 @@ Runs in turn differed by more than any change. Starting the instances of one clu
 | Change | By itself, on one instance beside two others | Kept |
 |---|---|---|
 | jemalloc. We guessed that its last-in, first-out caches would keep short-lived objects in the CPU's cache | Sessions took 63, 68 and 72 µs, against 59 to 68 µs | No |
-| Unix domain sockets between the servers of one machine (`6b95393`) | At 20,000/s the log loop took 63, 55 and 51 µs per payment, against 68, 59 and 57 µs. With lookups, 7 to 12% less | No: a deployment has its instances on separate machines |
+| Unix domain sockets between the servers of one machine | At 20,000/s the log loop took 63, 55 and 51 µs per payment, against 68, 59 and 57 µs. With lookups, 7 to 12% less | No: a deployment has its instances on separate machines |

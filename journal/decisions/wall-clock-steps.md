@@ -26,7 +26,7 @@ The cost: a standby that restarts while it is cut off has an unknown lag even if
 What remains: a backlog that is applied after its wrong date, and the loss time of a forced promotion whose coordinator started after it. `BackupGap::detection_time` is of the backup host's clock. Two forks that both serve are still ordered
 by the wall times of their forced promotions. Both sides compute the same order, so a wrong clock changes which one continues, not that only one does.
 
-The simulator's checker first excused a lag that is too low only if the reported time was one that a stepped clock showed. That was too narrow. In seed 5010 of `RandomFaultsWithSteps` at 7553fc8, a standby applied a backlog that was dated
+The simulator's checker first excused a lag that is too low only if the reported time was one that a stepped clock showed. That was too narrow. In seed 5010 of `RandomFaultsWithSteps`, in a build of that time, a standby applied a backlog that was dated
 2.4 s ahead, within 0.5 s of that date, and reported a lag of 0.35 s instead of 2.1 s. The reported time was 6.01 s, and the stepped clocks showed 6.53 s and later. By the code, it came from a stream without records, whose merged position passes heartbeats of the next epoch, because the published time is the
 minimum over the streams. The error is within the documented one. So `check_freshness` now considers every stepped reading from the reported time to the end of the read plus `kMaxClockSkew`, and still requires all commits from before that step. Runs without steps are judged as before.
 `ClockStepExcusesALaterDateOnlyIfTheReaderAcceptsIt` tests both bounds. The seed itself was not run again, because it reproduces only with that commit's code.

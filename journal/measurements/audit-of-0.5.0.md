@@ -66,9 +66,9 @@ nor maximum availability, and the audit did not count relocations.
 | `depose_primary` blocks the automatic export | As strict: its callers still need the command |
 | `test_lost_primary_storage` waits for site a | As strict: the roles are the same, and no command assigns them any more |
 | `OldPrimaryIsSelected...` expects an export | As strict; `NothingIsTruncatedUntilTheExportSucceeds` requires the progress without an operator |
-| `StatusReportsCommitsThatWaitForAStalledApplier` waits instead of sampling at 3 s (385164a) | As strict: the same deadline, and it also needs a commit |
-| The early shipping scripts write no pages (24758dc) | A precondition, with no assertion changed. Without it only `ForcedPromotionVoidsAnUnfinishedCopy` fails, in an expectation of its script |
-| A read at a void SCN belongs to the dropping epoch; no seed of an isolated survivor; the load stops after three failed seeds (a524984) | As strict: the first applies only to promotions that accept loss, and the time limit without load is unchanged |
+| `StatusReportsCommitsThatWaitForAStalledApplier` waits instead of sampling at 3 s | As strict: the same deadline, and it also needs a commit |
+| The early shipping scripts write no pages | A precondition, with no assertion changed. Without it only `ForcedPromotionVoidsAnUnfinishedCopy` fails, in an expectation of its script |
+| A read at a void SCN belongs to the dropping epoch; no seed of an isolated survivor; the load stops after three failed seeds | As strict: the first applies only to promotions that accept loss, and the time limit without load is unchanged |
 | Two `ProtectionTrackerTest` cases add the primary's flush | As strict; `EachStreamNeedsBothSites` is new |
 | `LateOriginDelaysOnlyItsOwnPayments` allows 1 s instead of 2.5 s | Stricter |
 | Unsupported statements, format numbers, the doubled page SCN log, and changed signatures | They follow new behavior |

@@ -37,9 +37,9 @@ At 60,000/s unless stated.
 |---|---|---|
 | Early shipping | 6.3/10.8 to 4.9/7.2; shared cores 8.0/15.9 to 6.3/11.4; 20,000/s 5.1/6.6 to 4.2/5.2 | Kept |
 | No thread on the interrupt's core | 4.9/7.2 to 4.8/6.3; append p99 3.9 to 2.6; window p99 at 80,000/s 9.3 to 7.0. No gain on shared cores | Kept in `dev up` |
-| A blocking write per region, which needs no kernel worker (cc7bcd7) | 4.9/7.2 to 4.9/6.2. On shared cores 5.7/8.0 to 6.0/10.3, and 0.6 cores more | Reverted |
+| A blocking write per region, which needs no kernel worker | 4.9/7.2 to 4.9/6.2. On shared cores 5.7/8.0 to 6.0/10.3, and 0.6 cores more | Reverted |
 | Those writes on one thread | 5.1/6.7 | Rejected |
-| Time slices of 100 and 500 µs for the commit path (861af3c) | Window p99 on shared cores in four runs: 12.9 to 10.6, 10.4 to 8.9, 9.7 to 8.8, 9.2 to 7.8; the same p50 | [Reverted](#short-time-slices-let-the-leases-lapse) |
+| Time slices of 100 and 500 µs for the commit path | Window p99 on shared cores in four runs: 12.9 to 10.6, 10.4 to 8.9, 9.7 to 8.8, 9.2 to 7.8; the same p50 | [Reverted](#short-time-slices-let-the-leases-lapse) |
 | 100 µs for all threads; SCHED_BATCH for the background | No better than that | Rejected |
 | Rounds of 300 µs on the executor | p50 0.1 to 0.3 ms lower, for 10 MB/s and 0.5 cores | Kept, as 350 µs |
 | Rounds of 350 or 150 µs everywhere | Both 0.3 ms lower, for 27 or 100 MB/s; the appends get slower | Rejected |

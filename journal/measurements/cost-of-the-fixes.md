@@ -45,24 +45,24 @@ No difference in latency exceeds that between runs, which follows the steal time
 
 At similar steal times, payments show no cost, read-then-write transactions take about 0.2 ms more, and the primary serves 31 to 38% fewer lookups.
 
-`b76e02c` has all fixes of 0.6.1 that payments execute, except a lower memory estimate.
+Build 1 has all fixes of 0.6.1 that payments execute, except a lower memory estimate.
 
 | Commit | Case | Committed/s | p50, ms | p99, ms | Steal, s |
 |---|---|---|---|---|---|
 | `ce4c048` | `zipf` | 60,111; 58,100; 58,519 | 4.4; 4.3; 4.6 | 5.6; 446; 324 | 0.1; 0.0; 0.5 |
-| `b76e02c` | `zipf` | 59,949; 60,201; 59,923 | 4.3; 4.7; 4.7 | 5.6; 7.4; 6.2 | 0.0; 0.9; 0.3 |
+| Build 1 | `zipf` | 59,949; 60,201; 59,923 | 4.3; 4.7; 4.7 | 5.6; 7.4; 6.2 | 0.0; 0.9; 0.3 |
 | `ce4c048` | `instance-killed` | 60,050; 59,968; 59,980 | 4.0; 4.5; 4.4 | 178; 194; 203 | 0.0; 0.1; 0.1 |
-| `b76e02c` | `instance-killed` | 60,122; 60,011; 59,864 | 4.3; 4.6; 4.6 | 189; 239; 201 | 0.0; 0.2; 0.2 |
+| Build 1 | `instance-killed` | 60,122; 60,011; 59,864 | 4.3; 4.6; 4.6 | 189; 239; 201 | 0.0; 0.2; 0.2 |
 
 Payments show no cost beyond the variation between runs. The crash refused 0, 33 and 34 payments with 57P03, and the p99 at the end of those runs was 5.7, 10.8 and 10.2 ms instead of 5.7 to 6.7 ms.
-The two stalls of `ce4c048` are untraced, and their absence is no gain: in an earlier comparison, the p99 of `zipf` was 539, 6.2 and 1,026 ms there, and 6.9, 790 and 6.0 ms at `e4d8946`.
+The two stalls of `ce4c048` are untraced, and their absence is no gain: in an earlier comparison, the p99 of `zipf` was 539, 6.2 and 1,026 ms there, and 6.9, 790 and 6.0 ms with the first fixes of 0.6.1.
 
-`5d3528a` adds the later fixes of relocation, logins and large transactions. Its case was `zipf@60000`.
+Build 2 adds the later fixes of relocation, logins and large transactions. Its case was `zipf@60000`.
 
 | Commit | Committed/s | p50, ms | p99, ms | Steal, s |
 |---|---|---|---|---|
 | `ce4c048` | 60,020; 60,103; 59,965 | 4.8; 4.7; 4.7 | 9.2; 7.3; 7.1 | 3.9; 1.7; 1.3 |
-| `5d3528a` | 60,073; 59,937; 59,986 | 5.5; 4.9; 4.9 | 10.5; 6.9; 8.6 | 9.5; 1.2; 0.9 |
+| Build 2 | 60,073; 59,937; 59,986 | 5.5; 4.9; 4.9 | 10.5; 6.9; 8.6 | 9.5; 1.2; 0.9 |
 
 At similar steal times, the median is 0.2 ms higher. The run with the most steal missed the p99 limit of 10 ms.
 

@@ -27,20 +27,20 @@ The fixes were rechecked on separate builds, not on one merged build. Also seen:
 - Not tested: seed, S3, rolling upgrade, rotation, the cascade under load, staleness on standbys.
 
 ## Review of tests (reading only; no mutation was run)
-Earlier changes were read in cd7215b, 8be837f, 4e6ccb6, 28d3701 and 382a9fa. Then a022a4a..a0305c0. Added tests were not all read.
+Five earlier commits were read, and then all changes since the baseline build of [one SQL executor](../decisions/one-sql-executor.md). Added tests were not all read.
 
 ### Less coverage: action advised
 | Test | Verdict |
 |---|---|
 | test_a_slow_member_stops_commits_for_less_than_two_seconds | Same limit, and the xfail is gone. But b's grants now keep commits going, so it should pass even if the slow leader is never replaced. The forced election still matters under maximum performance and while degraded. Add a maximum-performance case |
-| test_origin_crash.py | The added rollback is correct. The retry after 40001 (4e6ccb6) is weaker: such a run misses the order under test, and nothing requires that any run avoids it. Unit and simulator tests of dead origins remain. Make the order deterministic with a pause point |
+| test_origin_crash.py | The added rollback is correct. The retry after 40001 is weaker: such a run misses the order under test, and nothing requires that any run avoids it. Unit and simulator tests of dead origins remain. Make the order deterministic with a pause point |
 | simulation.cc | Two new draws (isolation_timeout, failover_timeout) and site d for seed % 4 == 2 change the schedule of every random seed. No check is weaker, but a seed that once reproduced a bug no longer replays it. Require the mutation stage to pass |
 
 ### Narrower or weaker, with cause: accepted
 | Test | Verdict |
 |---|---|
 | RelocationOfSmallValues... | Settings were narrowed after a failure, but to the server's own limits. Same workload and assertion. The journal reports 3 of 3 failures without the fix |
-| ParseAfterLockingRead... | Accepts ParseComplete before 40001, as f1ae42f intends. No description is accepted, and both statements still need 40001. Better: one exact output per case |
+| ParseAfterLockingRead... | Accepts ParseComplete before 40001, as its commit intends. No description is accepted, and both statements still need 40001. Better: one exact output per case |
 | status_rounds LateResponsesDouble... | One more 800 ms round, for changed behaviour. Exact values and the limit remain; four tests were added |
 | IsNotNeededForARestartInALaterEpoch | No longer restarts c. It matches the new text of guarantee 1, below |
 | StandbyThatIsAheadIsCopied... | Lost the assertion that equal tails need no copy. That is not a safety property |
@@ -61,7 +61,7 @@ control_record_test lost its check of the bound, which recovery_plan_test has fo
 | Guarantee 1: after both restart, the comparison needs "every site" | Safer, and less available. |
 | Guarantee 3: fence by the standby's storage, --storage-off, isolation_timeout | Safety is equal, under one new assumption (one storage service per site). Forcing c with only an etcd majority is withdrawn; the changelog has the step |
 | etcd, damage, list of standbys | Stronger |
-| Clock passages (382a9fa) | Two rows are stronger (unknown lag instead of one that is too low). The exceptions are wider than the unreleased text before: backlogs and backups. 0.6.0 promised less. Accepted |
+| Clock passages | Two rows are stronger (unknown lag instead of one that is too low). The exceptions are wider than the unreleased text before: backlogs and backups. 0.6.0 promised less. Accepted |
 | "Wall clocks: None for safety" | Was inconsistent with docs/schema.md: if a failover loses every reservation of a sequence, clocks decide whether its values repeat. By reading only. Use the epoch of creation instead of restart_time, or state the exception in guarantees.md |
-| docs/schema.md, afd68cc | **Weakened with the fix of T6**: the gap fell from 1/32 to 1/256 of the range, so an integer tolerates 8 million lost values instead of 67 million (70 s at 120,000/s), and a smallint 128. Unreleased and documented |
+| docs/schema.md | **Weakened with the fix of T6**: the gap fell from 1/32 to 1/256 of the range, so an integer tolerates 8 million lost values instead of 67 million (70 s at 120,000/s), and a smallint 128. Unreleased and documented |
 | docs/stored-functions.md | T1 to T3 are refused, not implemented. That also refuses some statements that were right, such as an UPDATE whose function changes another row of its table |

@@ -24,7 +24,7 @@ The writer finds out by running the statement whether it needs a value. Deciding
 
 ## All changes together
 
-These runs of 3 s had 8 otherwise idle cores and tmpfs. The cores limited the rates. "Before" is `f0433e0`, and "after" also has other changes up to `d0c2e19`.
+These runs of 3 s had 8 otherwise idle cores and tmpfs. The cores limited the rates. "After" also has other changes.
 
 | Load | Payments/s before | After | Executing thread per payment before, µs | After |
 |---|---|---|---|---|

@@ -6,9 +6,9 @@ figures. Each section had a fresh virtual machine with 32 AMD EPYC cores that ra
 Before each invocation, 28 busy loops ran for 1 s. If they saw more than 0.15 s of steal time, that probe was repeated after 3 s, at most 8 times on the first machine and 3 times on the others.
 The run then started in any case. The probe predicted little: five runs on the first machine had 27 to 75 s of steal time directly after a quiet probe.
 
-## Machine 1: commit cdd0bb9, alternating with 0.3.0 (f2b2094)
+## Machine 1: an early build, alternating with 0.3.0 (f2b2094)
 
-This commit still gave the commit path short time slices, which 79d9102 removed. Each line is one invocation:
+This build still gave the commit path short time slices, which were then removed. Each line is one invocation:
 
 ```sh
 benchmarks/measure_costs.py results --binary old=../0.3.0/build/redoguard --disk-probe --threads CASE
@@ -36,7 +36,7 @@ backup-and-restore@0 mb=2003 backup_mb_s=628 restore_mb_s=641 probe=1508/1.6 ste
 zipf@70000 67704/s 11.7/351ms lag=74.8/213 probe=953/5.3 steal=47.8 cpu=12.8/252* 11.3KB 34/22/22/22% MISSED PASS
 ```
 
-## Machine 2: commit c80f86a
+## Machine 2: a later build
 
 A comment gives the script and its options. Each line of `measure_costs.py` is one invocation. The closed loops last 5 s, so that the disk's throttling does not lower
 the rate without indexes, which would overstate the ratio. `run_suite.py` shows steal time only from 1 s.

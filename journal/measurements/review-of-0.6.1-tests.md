@@ -2,13 +2,13 @@
 
 A model that wrote none of these changes compared each with its earlier form: limits, timing, workload, seeds and assertions. No test was removed.
 
-## Commits 766994c to e4d8946
+## The first fixes after 0.6.0
 
 | Test | Change | Verdict |
 |---|---|---|
 | `LaggingAsynchronousStandbyDelaysNoRecovery` | A fixed retention limit instead of a drawn one | Weaker; restored. The earlier form passes seeds 1 to 160 |
 | `test_read_fails_while_the_snapshot_loop_is_stalled` | No longer expected to fail; three reads; no load; a timeout of 30 s instead of 12 s | The timeout was weaker; restored. The load made the test wrong: a read may share a registered snapshot and succeed, as in 1 of 5 runs |
-| `SurvivesHandoffsUnderLoad` | No formats in the last 50 ms before a handoff | Weaker; restored by 92539dd, with a fix of the applier |
+| `SurvivesHandoffsUnderLoad` | No formats in the last 50 ms before a handoff | Weaker; restored, with a fix of the applier |
 | `PromotionEndsOnlyTheRegistrationOfADeadReader` | The reader crashes instead of losing its connection | Same limit of 11 s. The earlier form required [a bug](../bugs/paused-readers.md), and a new test asserts the opposite for a closed connection |
 | `test_report_lists_the_protected_commit_that_follows_a_lost_one` | A large row on a slow link instead of a cut | Same assertions. A peer now replaces the cut link, so the earlier form loses no commit if it is delayed by 2 s. The new one passes with that delay |
 | `ForcedCutTest`, `StandbyBeforeItsBarrierGetsOnlyDurableFrames` | The relay is cut too | As strict: this keeps the original fault |
@@ -18,7 +18,7 @@ A model that wrote none of these changes compared each with its earlier form: li
 | `DelaysOnlyRaftStreams` | ThreadSanitizer ignores races in `memcmp` instead of those on the HTTP workers | Stricter for the handlers, but it covers every `memcmp` of that test program. 50 of 50 runs pass |
 | The fixtures of shipping, apply, the writer, pgwire and the simulator | Follow changed interfaces, or add optional faults | As strict |
 
-One test was added and reverted within the range, together with the behaviour that it checked (3a89491, 5b5afd3).
+One test was added and reverted within the range, together with the behaviour that it checked.
 
 ### Failures by chance
 
@@ -27,12 +27,12 @@ One test was added and reverted within the range, together with the behaviour th
 - The other new unit tests use simulated time, no time, or wait for a condition. They were only read.
 - The expected failures in pytest are not strict, and those in GoogleTest skip, so either result passes.
 
-## Commits e4d8946 to 0e33868
+## The later fixes
 
 | Test | Change | Verdict |
 |---|---|---|
 | `SurvivesHandoffsUnderLoad` | The workload of 0.6.0, with ten seeds instead of one | Stricter |
-| `test_a_slow_member_stops_commits_for_less_than_two_seconds` | Adds 700 ms, and 900 ms as an expected failure | Stricter. e85a847 dropped the case of 900 ms, and b76e02c restored it |
+| `test_a_slow_member_stops_commits_for_less_than_two_seconds` | Adds 700 ms, and 900 ms as an expected failure | Stricter. The case of 900 ms was dropped once, and restored |
 | `test_peer_resumes_in_time_after_the_storage_link_of_its_executor_becomes_slow` | No longer expected to fail; runs alone | Stricter, with the same limit of 1.5 s. 15 runs took 0.86 to 1.19 s at a load average above 100 |
 | `test_rare_catalog_query_matches_postgresql` | No longer expected to fail, and accepts no 0A000 | Stricter |
 | `RestartedWriterEndsThePartsOfItsPredecessor` | No longer expected to fail; supplies the abandoned SCN itself | Narrower, because it checks only the writer. The new `AbandonedPartsTest` checks the whole path |
@@ -40,4 +40,4 @@ One test was added and reverted within the range, together with the behaviour th
 | `LateResponseKeepsTheConnectionAndCausesNoDrain` | The slow append is 300 ms old instead of 1 s | As strict: its last assertion shows that this age still causes a drain |
 | `ConstantsAndPaddingAreCountedForEachRow` | Uses a shared function | Unchanged |
 
-The new pgwire tests up to d177e2d passed 60 runs each. Later new tests were not repeated for this review.
+The first new pgwire tests passed 60 runs each. Later new tests were not repeated for this review.

@@ -1,6 +1,6 @@
 # Review of the tests that 0.7.0 changed
 
-A reviewer, a model that wrote none of these changes, read the differences of the existing tests, checkers and harness since 2f4546a, and read the new process tests for races.
+A reviewer, a model that wrote none of these changes, read the differences of the existing tests, checkers and harness since an earlier build of this release, and read the new process tests for races.
 For tests that moved to other files, a script listed the removed lines that appear nowhere else. The verdicts come from reading, unless a run is named.
 
 ## Existing tests

@@ -74,18 +74,18 @@ windows. With that change on `765121a` the run is identical until the first rejo
 
 ## Runs for release 0.4.0
 
-These ran on other machines, with all kinds of faults. A starred commit was rebased afterwards and is not in the history.
+These ran on other machines, with all kinds of faults. A numbered build is a commit that was rebased afterwards and is not in the history.
 The last three runs were stopped at a deadline, and only their finished groups of seeds are counted.
 
 | Commit | Seeds, with gaps, from | Count | Failed seeds |
 |---|---|---|---|
 | `ef45c24` with uncommitted simulator changes | 20013000 | 16,000 | 12 |
 | `728adeb` | 21130000 | 24,000 | 11 |
-| `ea58914`* | 22130000 | 48,000 | 23 |
-| `10ec529`* with the check of record dependencies | 24130000 | 24,000 | 2 |
-| `f21419b`* | 25130000 | 73,000 | 6 |
-| `ee80247`* | 31300000 | 52,000 | 4 |
-| `524b246`*, whose `src/` equals that of `dda517d` | 41300000 | 92,150 | 7 |
+| Build 1 | 22130000 | 48,000 | 23 |
+| Build 2 with the check of record dependencies | 24130000 | 24,000 | 2 |
+| Build 3 | 25130000 | 73,000 | 6 |
+| Build 4 | 31300000 | 52,000 | 4 |
+| Build 5, whose `src/` equals that of `dda517d` | 41300000 | 92,150 | 7 |
 
 These causes were fixed. Not every seed with the same message was traced; [some were later](../bugs/5.4-untraced-seeds.md).
 
@@ -117,7 +117,7 @@ The first seven reproduce at `dda517d`, and all are resolved. A fix of the produ
 | 42121572, 42621095 | False report of accepted commits | After a failover, stalled apply on the new standby counted as pacing; see [status-reports.md](../decisions/status-reports.md) |
 | 41600467 | Snapshot is no prefix | The checker was wrong. After a forced promotion, a commit point had the SCN of a dropped commit, which survived in the fork that won later. Such a read now belongs to the epoch that dropped the commit. That is stricter, because it used to be skipped as part of the reported loss |
 | 42321593 | The run exceeded 120 s of CPU time | No hang. With 4 MiB of redo retention and a heavy load, seeds failed for 20 s after each fault, until the load stopped, and each copied a larger database. The operator now follows the advice to lower the load after three failures, with the same 20 s to finish. The run takes 13 s |
-| 31610406 | Reported lag is too small | At `ee80247`. Site b showed SCN 57705 at 4.083 s, and at 4.136 s site c reported a time after 4.083 s for SCN 57640. That snapshot had all acknowledged commits, but the check also counts commits that a read has shown. The first guess, frame times, was wrong: they hold per stream. But the time in a shipper's report counted for all streams, also if its sender was evicted and still held its lease. It now counts only for the sender's streams, and an instance that joins waits for the leases of evicted adopters. `lag_test.cc` reproduces both cases |
+| 31610406 | Reported lag is too small | At build 4. Site b showed SCN 57705 at 4.083 s, and at 4.136 s site c reported a time after 4.083 s for SCN 57640. That snapshot had all acknowledged commits, but the check also counts commits that a read has shown. The first guess, frame times, was wrong: they hold per stream. But the time in a shipper's report counted for all streams, also if its sender was evicted and still held its lease. It now counts only for the sender's streams, and an instance that joins waits for the leases of evicted adopters. `lag_test.cc` reproduces both cases |
 | 32020482, 32300485 | As 42820664 and 41321226 | The same symptoms, on a commit that is not in the history. They were not run again |
 
 ### Torn pages
@@ -147,12 +147,12 @@ All runs drew all kinds of faults. Only finished groups of 500 seeds are counted
 
 | Commit | New in it | Seeds, with gaps, from | Count | Simulated seconds | Commits | Failed seeds |
 |---|---|---|---|---|---|---|
-| `ff85549`*, rebased to `8624039` | The fixes above, and long reads | 50000000 | 109,500 | 1,274,963 | 50,900,114 | 0 |
-| `f620449`*, a merge with the protocol of `efebed7` | Automatic rejoin, early shipping, shorter membership lease | 52000000 | 107,400 | 1,315,787 | 55,023,780 | 0 |
-| `e319873`*, on `a58f6ed` | Snapshots across a handoff; the index workload in a tenth of the seeds | 56300000 | 35,900 | 438,806 | 18,287,015 | 18 |
-| `8f05cc2`*, on `e273683` | Two corrections of that workload | 61300000 | 102,900 | 1,262,451 | 52,620,054 | 6 |
+| Build 6 | The fixes above, and long reads | 50000000 | 109,500 | 1,274,963 | 50,900,114 | 0 |
+| Build 7 | Automatic rejoin, early shipping, shorter membership lease | 52000000 | 107,400 | 1,315,787 | 55,023,780 | 0 |
+| Build 8 | Snapshots across a handoff; the index workload in a tenth of the seeds | 56300000 | 35,900 | 438,806 | 18,287,015 | 18 |
+| Build 9 | Two corrections of that workload | 61300000 | 102,900 | 1,262,451 | 52,620,054 | 6 |
 
-At `f620449`, 6,400 more seeds with `--fault lose-unflushed-redo`, alone and with role changes or lost disks, passed. Every failed seed had the index workload.
+At build 7, 6,400 more seeds with `--fault lose-unflushed-redo`, alone and with role changes or lost disks, passed. Every failed seed had the index workload.
 
 | Failure | Cause and resolution |
 |---|---|
@@ -161,7 +161,7 @@ At `f620449`, 6,400 more seeds with `--fault lose-unflushed-redo`, alone and wit
 
 ### Two faults of the product
 
-Both seeds fail at `8f05cc2`, and pass there with their fixes.
+Both seeds fail at build 9, and pass there with their fixes.
 
 **Seed 62401959: a forced promotion drops commits that its own site holds, and nothing exports them.** Site a fails with unflushed frames that b has already
 received. Site b is promoted and loses its disk 0.1 s later, while a follows it. The forced promotion of a then cuts at a's watermark, SCN 1682, because
@@ -186,11 +186,11 @@ A reviewer who had not made these changes read each of them.
 
 | Commit | New in it | Seeds, with gaps, from | Count | Simulated seconds | Commits | Failed seeds |
 |---|---|---|---|---|---|---|
-| `cb5ecd6` | Compressed records, and records in parts | 70000000 | 51,200 | 629,679 | 26,603,837 | 2 |
-| `22b8eec`*, rebased to `174fe11` | The first two fixes below, and the [forced cuts](../decisions/forced-cuts.md) | 75100000 | 101,000 | 1,234,392 | 51,950,835 | 1 |
-| `4feb0a7` | The third fix | 80000000 | 101,200 | 1,237,063 | 51,787,133 | 1 |
-| `356cfd2`*, amended to `253e229` | The fourth fix | 84200000 | 98,900 | 1,210,394 | 50,713,307 | 1 |
-| `4a8ac6b`*, which is `57ad9da` with an unused parameter | The fifth fix | 90000000 | 102,500 | 1,247,890 | 52,131,081 | 2, both open |
+| Build 10 | Compressed records, and records in parts | 70000000 | 51,200 | 629,679 | 26,603,837 | 2 |
+| Build 11 | The first two fixes below, and the [forced cuts](../decisions/forced-cuts.md) | 75100000 | 101,000 | 1,234,392 | 51,950,835 | 1 |
+| Build 12 | The third fix | 80000000 | 101,200 | 1,237,063 | 51,787,133 | 1 |
+| Build 13 | The fourth fix | 84200000 | 98,900 | 1,210,394 | 50,713,307 | 1 |
+| Build 14 with an unused parameter | The fifth fix | 90000000 | 102,500 | 1,247,890 | 52,131,081 | 2, both open |
 
 | Seed | Failure | Cause and resolution |
 |---|---|---|
@@ -208,7 +208,7 @@ small parts therefore recycle less redo than the others.
 
 ### Open failures
 
-Both reproduce at `57ad9da`. They are a lack of progress, so their runs ended before the history check. They were [fixed later](../bugs/5.1-open-seeds-and-role-fixes.md).
+Both reproduce at build 14. They are a lack of progress, so their runs ended before the history check. They were [fixed later](../bugs/5.1-open-seeds-and-role-fixes.md).
 
 | Seed | Failure | What the trace shows |
 |---|---|---|

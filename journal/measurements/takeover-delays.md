@@ -90,7 +90,7 @@ The runs below had 3,000 payments/s, tmpfs and shared cores at load averages of 
 | The first commit, after the barrier | 1,384 | 1,287 |
 | **From the end of the old leases to that commit** | **308** | **134** |
 
-The last 183 ms of the wait cover clocks that slew in opposite directions. Only the first lease of the new epoch needs them, so commit 5f618f8 let the promotion and the connections to site c overlap them. The column "After" includes that overlap, which was [reverted](#the-overlap-was-reverted).
+The last 183 ms of the wait cover clocks that slew in opposite directions. Only the first lease of the new epoch needs them, so one change let the promotion and the connections to site c overlap them. The column "After" includes that overlap, which was [reverted](#the-overlap-was-reverted).
 The gap after a killed instance was entirely the wait for its membership lease, 306 to 356 ms. That lease now lasts 200 ms instead of 300. A late renewal only delays replies, and the timeouts that evict or refuse are unchanged.
 
 | Gap in ms, alternately, at load averages of 131 to 190 | Before | After |
@@ -108,7 +108,7 @@ The gap of 986 ms began 2.2 s after the kill. The one of 537 ms began with it an
 | Acquire the new leases during the margin, and hold back only the replies | Not built. It would save about 100 ms, but the new leases overwrite the evidence of the old ones |
 
 **A false failover.** One benchmark cluster failed over while it loaded its accounts, at a load average of 190 with 22 s of steal. Its logs were not kept, and ten repetitions at load averages of 100 to 130 had no failover,
-so the cause is unknown. The earlier start may have contributed, because it leaves a stalled machine 183 ms less to recover. Commit 8038fb3 therefore started early only if neither the standby nor etcd had stalled meanwhile.
+so the cause is unknown. The earlier start may have contributed, because it leaves a stalled machine 183 ms less to recover. A second change therefore started early only if neither the standby nor etcd had stalled meanwhile.
 
 **Site c's catch-up.** With site c 1 s behind at 10,000 payments/s, about 34 MB, the first commit came 285 ms after the end of the old leases instead of 134. No further serial wait appeared.
 At 38,000/s, each second of lag is 130 MB, which takes 0.5 to 2 s on the links of the [separate machines](separate-machines.md). That fits their takeovers of 2.6 and 4.2 s, which were not repeated.
@@ -119,7 +119,7 @@ Site b could ship that redo while it waits for the leases; this is not built.
 Storing a promotion ends the primary's renewals, so the earlier start also shortened the stall that a primary survives. The [audit](audit-of-0.5.0.md) stopped the instances and the
 storage of site a for fixed times, at load averages of 34 to 43.
 
-| Stall | Failovers in 0.4.0 | With the overlap and 8038fb3 |
+| Stall | Failovers in 0.4.0 | With both changes |
 |---|---|---|
 | 1,000 ms | 0 of 6 | 3 of 6 |
 | 1,100 ms | 1 of 6 | 6 of 6 |
