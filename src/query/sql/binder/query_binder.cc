@@ -178,11 +178,11 @@ void QueryBinder::append_star(const PgQuery__ColumnRef& star, std::vector<NamedE
   std::span<const VisibleRelation> relations = scope_->relations_;
   if (star.n_fields > 1) {
     const std::string_view name = get_string(*star.fields[star.n_fields - 2]);
-    if (std::optional<WholeRow> row = find_whole_row(name)) {
+    if (std::optional<WholeRow> row = star.n_fields == 2 ? find_whole_row(name) : std::nullopt) {
       std::ranges::move(row->fields, std::back_inserter(targets));
       return;
     }
-    relations = {find_relation(name), 1};
+    relations = {find_relation({star.fields, star.n_fields - 1}), 1};
     if (relations.data() == nullptr)
       throw_error(sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", name);
   } else if (relations.empty()) {

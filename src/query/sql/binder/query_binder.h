@@ -30,6 +30,7 @@ class QueryBinder final : public CatalogBinder {
     std::string name;  // Empty for the merged columns of a join.
     std::vector<NamedExpression> columns;
     bool needs_qualifier = false;  // A join has merged its columns.
+    std::string schema;            // Only of a table or a view without an alias.
   };
 
   struct VisibleWithItem {
@@ -183,7 +184,11 @@ class QueryBinder final : public CatalogBinder {
   // In query_binder_expressions.cc.
   Expression bind_typed_node(const Node& node) override;
   Expression use_column(const Expression& column);
-  [[nodiscard]] const VisibleRelation* find_relation(std::string_view name) const;
+  // An empty `schema` matches any.
+  [[nodiscard]] const VisibleRelation* find_relation(std::string_view name,
+                                                     std::string_view schema = {}) const;
+  // `qualifier` is the name of the relation, optionally after its schema.
+  [[nodiscard]] const VisibleRelation* find_relation(NodeList qualifier) const;
   [[nodiscard]] static const NamedExpression* find_column(std::span<const VisibleRelation> relations,
                                                           std::string_view name, bool is_qualified = false);
   [[gnu::noinline]] Expression bind_column_reference(NodeList fields);

@@ -9,6 +9,8 @@
 namespace redoguard::sql {
 namespace {
 
+constexpr std::string_view kAmbiguousAlias = "42P09";
+
 bool is_row(const Node* node) { return node != nullptr && node->node_case == PG_QUERY__NODE__NODE_ROW_EXPR; }
 
 NodeList get_row_elements(const Node& node) { return {node.row_expr->args, node.row_expr->n_args}; }
@@ -65,12 +67,24 @@ Expression QueryBinder::use_column(const Expression& column) {
   return copy_expression(column);
 }
 
-const QueryBinder::VisibleRelation* QueryBinder::find_relation(std::string_view name) const {
+const QueryBinder::VisibleRelation* QueryBinder::find_relation(NodeList qualifier) const {
+  if (qualifier.size() > 2) throw_unsupported("a column name qualified with a database");
+  return find_relation(get_string(*qualifier.back()), qualifier.size() == 2 ? get_string(*qualifier[0]) : "");
+}
+
+const QueryBinder::VisibleRelation* QueryBinder::find_relation(std::string_view name,
+                                                               std::string_view schema) const {
+  const auto is_named = [&](const VisibleRelation& relation) {
+    return relation.name == name && (schema.empty() || relation.schema == schema);
+  };
   for (const Scope* scope = scope_; scope != nullptr; scope = scope->parent_) {
     const std::span relations = std::span(scope->relations_).subspan(scope->hidden_relation_count_);
     add_current_cost(relations.size());
-    const auto found = std::ranges::find(relations, name, &VisibleRelation::name);
-    if (found != relations.end()) return &*found;
+    const auto found = std::ranges::find_if(relations, is_named);
+    if (found == relations.end()) continue;
+    if (std::any_of(found + 1, relations.end(), is_named))
+      throw_error(kAmbiguousAlias, "table reference \"{}\" is ambiguous", name);
+    return &*found;
   }
   return nullptr;
 }
@@ -92,7 +106,6 @@ const NamedExpression* QueryBinder::find_column(std::span<const VisibleRelation>
 }
 
 Expression QueryBinder::bind_column_reference(NodeList fields) {
-  if (fields.size() > 3) throw_unsupported("a column name qualified with a database");
   if (fields.back()->node_case == PG_QUERY__NODE__NODE_A_STAR) throw_unsupported("a whole-row reference");
   const std::string_view name = get_string(*fields.back());
   const NamedExpression* column = nullptr;
@@ -100,7 +113,7 @@ Expression QueryBinder::bind_column_reference(NodeList fields) {
   bool has_relation = fields.size() > 1;
   if (has_relation) {
     const std::string_view relation_name = get_string(*fields[fields.size() - 2]);
-    const VisibleRelation* relation = find_relation(relation_name);
+    const VisibleRelation* relation = find_relation(fields.first(fields.size() - 1));
     if (relation == nullptr && parameter_index) return bind_routine_parameter(*parameter_index);
     if (relation == nullptr)
       throw_error(sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", relation_name);

@@ -1,8 +1,10 @@
 // The part of QueryBinder that handles WITH, FROM, VALUES and set operations.
 
 #include <algorithm>
+#include <map>
 
 #include "query/sql/binder/query_binder.h"
+#include "query/sql/catalog/system_schema.h"
 
 namespace redoguard::sql {
 namespace {
@@ -79,10 +81,13 @@ void QueryBinder::bind_from_clause(NodeList items) {
 }
 
 void QueryBinder::check_relation_names() const {
-  std::set<std::string_view> names;
+  std::map<std::string_view, std::set<std::string_view>> schemas_by_name;
   for (const VisibleRelation& relation : scope_->relations_) {
     add_current_cost(WorkMeter::kRowCost);
-    if (!relation.name.empty() && !names.insert(relation.name).second)
+    if (relation.name.empty()) continue;
+    // Relations can share a name only if their schemas distinguish them.
+    std::set<std::string_view>& schemas = schemas_by_name[relation.name];
+    if (!schemas.insert(relation.schema).second || (schemas.size() > 1 && schemas.contains("")))
       throw_error(sqlstate::kDuplicateAlias, "table name \"{}\" specified more than once", relation.name);
   }
 }
@@ -172,7 +177,9 @@ void QueryBinder::add_table_source(Source& source, std::string name) {
   add_columns(source, names, types);
   if (!source.table->is_replication_view)
     access.add_source(make_securable(*source.table), source.columns.begin, std::move(names));
-  scope_->relations_.back().name = std::move(name);
+  VisibleRelation& relation = scope_->relations_.back();
+  if (name == source.table->get_local_name()) relation.schema = source.table->schema;
+  relation.name = std::move(name);
   for (const size_t index : source.table->key_columns)
     source.key_registers.push_back(source.columns.begin + index);
   if (!source.table->is_replication_view) source.row_key_register = allocate_registers(1).begin;
@@ -235,6 +242,7 @@ void QueryBinder::bind_system_relation(const PgQuery__RangeVar& node, Source& so
     if (column.is_in_key) source.key_registers.push_back(index);
     ++index;
   }
+  scope_->relations_.back().schema = schema.empty() ? kCatalogNamespace.name : schema;
   scope_->relations_.back().columns.back().is_hidden = names.back() == kTableOidColumn;
 }
 

@@ -127,6 +127,7 @@ void QueryBinder::bind_view(const QualifiedName& name, Source& source) {
   }
   source.queries[0].names = view.column_names;
   add_query_columns(source);
+  scope_->relations_.back().schema = securable.name.schema;
   access.add_source(securable, source.columns.begin, view.column_names);
 }
 
