@@ -114,10 +114,8 @@ TEST_F(TriggerTest, PrecomputedDeleteFiresTheTriggersOfItsCascade) {
   };
   delete_account(1);
   run_setup(R"(
-      CREATE FUNCTION record_author() RETURNS trigger LANGUAGE plpgsql AS $$
-      DECLARE user_name text := current_user;
-      BEGIN
-          INSERT INTO changes (account_id, author) VALUES (OLD.id, user_name);
+      CREATE FUNCTION record_author() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO changes (account_id, author) VALUES (OLD.id, current_user);
           RETURN OLD;
       END $$;
       CREATE TRIGGER audit BEFORE DELETE ON cards FOR EACH ROW EXECUTE FUNCTION record_author())");

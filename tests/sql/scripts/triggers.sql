@@ -175,7 +175,7 @@ CREATE TRIGGER of_clerk AFTER INSERT ON wallets EXECUTE FUNCTION return_new()
 DROP TRIGGER when_changed ON wallets
 ALTER TABLE wallets DISABLE TRIGGER when_changed
 RESET ROLE
-CREATE OR REPLACE FUNCTION record_call() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN INSERT INTO calls (entry) VALUES ('replaced'); RETURN NULL; END $$
+CREATE OR REPLACE FUNCTION record_call() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN INSERT INTO calls (entry) VALUES (current_setting('search_path')); RETURN NULL; END $$
 REVOKE EXECUTE ON FUNCTION record_call FROM PUBLIC
 GRANT TRIGGER ON wallets TO trigger_clerk
 SET ROLE trigger_clerk

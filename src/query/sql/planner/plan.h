@@ -36,7 +36,7 @@ struct Plan {
   bool returns_rows = false;
   // The columns of those rows, or of the data of COPY FROM.
   std::vector<ResultColumn> columns;
-  // It calls a method of SessionFunctions. Never set for a statement that writes.
+  // It calls a method of SessionFunctions. A statement that writes can do that only in a routine.
   bool uses_session_functions = false;
   uint32_t random_call_count = 0;      // The occurrences of gen_random_uuid() and the like.
   bool assigns_sequences = false;      // It calls setval, which changes the catalog.

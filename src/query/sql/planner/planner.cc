@@ -219,9 +219,11 @@ void Planner::finish_planning() {
     body.search_path_prefix = binder.search_path_prefix;
     plan.random_call_count = std::max<uint32_t>(plan.random_call_count, 1);
   }
-  plan.uses_session_functions |= binder.uses_session_functions() || !body.system_operations.empty();
-  if (plan.uses_session_functions && plan.kind != StatementKind::kSelect &&
-      plan.kind != StatementKind::kCopyTo)
+  const bool reads_system_catalog = plan.uses_session_functions || !body.system_operations.empty();
+  plan.uses_session_functions = reads_system_catalog || binder.uses_session_functions();
+  // The answers for a routine belong to the outermost statement, which logs them whether or not it writes.
+  if ((binder.is_in_routine() ? reads_system_catalog : plan.uses_session_functions) &&
+      plan.kind != StatementKind::kSelect && plan.kind != StatementKind::kCopyTo)
     throw_unsupported("a session function or the system catalog in a statement that writes");
   for (const PlanTable& used : body.tables) {
     if (plan.tree != TreeId{}) break;
