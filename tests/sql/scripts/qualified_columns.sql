@@ -22,3 +22,8 @@ SELECT payments.id FROM payments, other.payments
 SELECT 1 FROM payments, script.payments
 SELECT 1 FROM payments, other.payments payments
 WITH payments AS (SELECT 1 AS id) SELECT script.payments.id FROM payments
+CREATE VIEW pairs AS SELECT script.payments.*, other.payments.id AS other_id FROM payments, other.payments
+ALTER TABLE payments ADD COLUMN note text
+ALTER TABLE other.payments ADD COLUMN note text
+SELECT * FROM pairs
+SELECT pg_get_viewdef('pairs'::regclass) LIKE '%note%'

@@ -110,6 +110,29 @@ std::set<const Node*> list_with_references(const Node& query) {
   return references;
 }
 
+// Returns the alias of a subquery that replaces `relation`. An alias has no schema, so it also replaces the
+// column references that name one, unless others depend on the name of `relation` alone.
+std::string assign_alias(const ParseTree& tree, const QualifiedName& relation, NameReplacer& replacer) {
+  std::vector<const PgQuery__ColumnRef*> qualified_references;
+  bool has_short_reference = false;
+  visit_nodes(tree.get_root().base, [&](const Node& node) {
+    if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF) return;
+    const NodeList fields(node.column_ref->fields, node.column_ref->n_fields);
+    has_short_reference |= fields.size() == 2 && get_string(*fields[0]) == relation.name;
+    if (fields.size() == 3 && get_qualified_name(fields.first(2)) == relation)
+      qualified_references.push_back(node.column_ref);
+  });
+  if (qualified_references.empty() || has_short_reference) return format_identifier(relation.name);
+  std::string alias = format_identifier(relation.schema + '.' + relation.name);
+  for (const PgQuery__ColumnRef* reference : qualified_references) {
+    const Node& column = *reference->fields[2];
+    const bool is_star = column.node_case == PG_QUERY__NODE__NODE_A_STAR;
+    replacer.replace_name(reference->location,
+                          alias + '.' + (is_star ? "*" : format_identifier(get_string(column))));
+  }
+  return alias;
+}
+
 // Whether `error` can mean that a constant is no timestamptz.
 bool is_type_error(const SqlError& error) {
   return error.code.starts_with("22") || error.code.starts_with("42") ||
@@ -278,8 +301,9 @@ std::string qualify_view_query(const ViewRecord& view, const SearchPath& path,
         std::any_of(columns.begin() + reference->column_count, columns.end(), is_affected_by)) {
       columns.resize(reference->column_count);
       std::ranges::transform(columns, columns.begin(), format_identifier);
-      text = fmt::format("(SELECT {} FROM {}) {}", fmt::join(columns, ", "), text,
-                         relation.alias == nullptr ? format_identifier(relation.relname) : "");
+      text =
+          fmt::format("(SELECT {} FROM {}) {}", fmt::join(columns, ", "), text,
+                      relation.alias == nullptr ? assign_alias(tree, reference->object.name, replacer) : "");
     }
     replacer.replace_name(relation.location, std::move(text));
   });
