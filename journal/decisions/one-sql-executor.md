@@ -64,7 +64,7 @@ The likely cause is GCC's growth limit for large translation units. To separate 
 
 ### What triggers and `MERGE` must integrate with
 
-Neither is built, and this list is untested.
+Both were built later; see [Triggers](triggers.md). This list is from before that.
 
 | Area | Requirement |
 |---|---|

@@ -27,8 +27,12 @@ Only the chosen option of each row was built, so the others have no numbers.
 In one run, eight clients inserted payments on two instances while a third session created a trigger that books each one, and then the primary site was killed.
 After the failover there were 7,633 payments, of which 2,508 had been acknowledged before the trigger, and 5,125 audit rows from a second, nested trigger.
 
+Callgrind counts 52,996 instructions per payment before and 53,546 after (`executor_benchmark ascending 20000 N 1000`, the difference of N = 30,000 and 10,000).
+The second build also has `SKIP LOCKED`. The symbols that grew most are the comparison and the destructor of a statement's options, which triggers do not change.
+
 ## What failed
 
 - A referential action ran without its caller, so a trigger below it would have had the session's role, the default search path, no random seed and a fresh stack limit.
   Reading the code found these. Any statement that can change a referenced key now has a seed, which also allows `SET DEFAULT` with a random default.
 - A simple `UPDATE` whose cascade fired a trigger that read `current_user` always got 40001, because only the plan decided whether the session logged its answers. The comparison found it.
+- In a block, `SKIP LOCKED` in a trigger returned a locked row, because the text of the `INSERT` does not show that it locks. An independent tester found it, and it now gets 0A000.

@@ -190,6 +190,10 @@ DROP ROLE trigger_clerk
 CREATE FUNCTION no_result() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN END'
 CREATE TRIGGER no_result AFTER INSERT ON parents EXECUTE FUNCTION no_result()
 INSERT INTO parents VALUES (1)
+CREATE FUNCTION take_lock() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF NEW.id = 1 THEN PERFORM FROM items FOR UPDATE SKIP LOCKED; ELSE PERFORM pg_advisory_xact_lock(1); END IF; RETURN NEW; END'
+CREATE TRIGGER take_lock AFTER INSERT ON leaves FOR EACH ROW EXECUTE FUNCTION take_lock()
+unsupported: INSERT INTO leaves VALUES (1)
+unsupported: INSERT INTO leaves VALUES (2)
 SELECT return_new()
 CREATE FUNCTION invalid(a int) RETURNS trigger LANGUAGE plpgsql AS 'BEGIN END'
 CREATE FUNCTION invalid() RETURNS trigger LANGUAGE sql AS 'SELECT 1'

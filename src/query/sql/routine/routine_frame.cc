@@ -36,6 +36,10 @@ const Plan& get_root_plan(const Execution& execution) {
   return execution.caller == nullptr ? execution.plan : get_root_plan(*execution.caller);
 }
 
+bool is_inside_trigger(const Execution& execution) {
+  return execution.is_firing_trigger || (execution.caller != nullptr && is_inside_trigger(*execution.caller));
+}
+
 void copy_into_field(Value value, RoutineField& field) {
   if (value.get_size() == 0) {
     field.storage = nullptr;
@@ -328,6 +332,9 @@ void RoutineFrame::check_permission(const Plan& plan) const {
     throw_unsupported("COPY in a function");
   if (plan.assigns_sequences) throw_unsupported("setval in a function");
   check_visibility(caller_, plan, function_.record.is_volatile);
+  // A session decides from the text of a statement whether it takes locks before its commit.
+  if (plan.body->tries_locks && is_inside_trigger(caller_))
+    throw_unsupported("SKIP LOCKED, NOWAIT or an advisory lock in a trigger");
   // In PostgreSQL it would see the rows from before the statement that has fired it.
   if (function_.record.is_trigger && !function_.record.is_volatile &&
       (!plan.body->tables.empty() || plan.calls_stored_function))
