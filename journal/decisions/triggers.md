@@ -36,3 +36,4 @@ The second build also has `SKIP LOCKED`. The symbols that grew most are the comp
   Reading the code found these. Any statement that can change a referenced key now has a seed, which also allows `SET DEFAULT` with a random default.
 - A simple `UPDATE` whose cascade fired a trigger that read `current_user` always got 40001, because only the plan decided whether the session logged its answers. The comparison found it.
 - In a block, `SKIP LOCKED` in a trigger returned a locked row, because the text of the `INSERT` does not show that it locks. An independent tester found it, and it now gets 0A000.
+- I omitted triggers from `pg_depend`, since a dump has them after the data. But `pg_restore --jobs` orders only by dependencies, and so could fire a trigger on the restored rows. Repeating the test found it.

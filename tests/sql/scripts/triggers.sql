@@ -42,6 +42,7 @@ TRUNCATE items
 SELECT * FROM take_calls()
 -- The system catalog.
 SELECT tgname, tgtype, tgenabled, tgisinternal, tgnargs, tgargs, tgattr::text, tgfoid::regproc::text, pg_get_triggerdef(oid), pg_get_triggerdef(oid, true) FROM pg_trigger WHERE tgrelid = 'items'::regclass
+SELECT tgname, refobjid = tgrelid, refobjid = tgfoid, deptype FROM pg_depend JOIN pg_trigger t ON objid = t.oid AND classid = t.tableoid WHERE tgrelid = 'items'::regclass
 SELECT relname, relhastriggers FROM pg_class WHERE oid IN ('items'::regclass, 'calls'::regclass)
 SELECT tablename, hastriggers FROM pg_tables WHERE schemaname = 'script'
 SELECT prorettype, pg_get_function_result(oid), pg_get_functiondef(oid) FROM pg_proc WHERE proname = 'record_rows'

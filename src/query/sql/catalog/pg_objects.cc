@@ -5,6 +5,7 @@
 #include "query/sql/access/access_catalog.h"
 #include "query/sql/catalog/name_qualifier.h"
 #include "query/sql/catalog/pg_routines.h"
+#include "query/sql/catalog/pg_triggers.h"
 #include "query/sql/catalog/sequence_state.h"
 #include "query/sql/planner/plan.h"
 #include "query/sql/types/record_codec.h"
@@ -74,9 +75,21 @@ void add_column_dependencies(SystemRowWriter& writer, const SystemTable& table, 
   }
 }
 
+// Without the one on its table, a parallel pg_restore can create the trigger before it has loaded the rows.
+void add_trigger_dependencies(SystemRowWriter& writer, const SystemTable& table, const Trigger& trigger) {
+  const ObjectAddress address{"pg_trigger", get_trigger_oid(table, trigger)};
+  add_dependency(writer, address, {"pg_class", table.oid}, "a");
+  add_dependency(writer, address, {"pg_proc", get_function_oid(trigger.function, {})}, "n");
+  for (const UsedObject& used : trigger.condition.used_objects) {
+    for (const ObjectAddress& referenced : list_addresses(writer.execution.schema, used.object.name))
+      add_dependency(writer, address, referenced, "n");
+  }
+}
+
 void add_table_dependencies(SystemRowWriter& writer, const SystemTable& table) {
   const ObjectAddress address{"pg_class", table.oid};
   for (size_t index = 0; index < table.columns.size(); ++index) add_column_dependencies(writer, table, index);
+  for (const Trigger& trigger : table.triggers) add_trigger_dependencies(writer, table, trigger);
   for (const SystemIndex& index : table.all_indexes) {
     if (!index.is_constraint) add_dependency(writer, {"pg_class", index.oid}, address, "a");
   }

@@ -8,10 +8,6 @@
 namespace redoguard::sql {
 namespace {
 
-int64_t get_trigger_oid(const Table& table, const Trigger& trigger) {
-  return derive_oid(fmt::format("trigger {}{}{}", table.name, '\0', trigger.name));
-}
-
 void add_trigger_rows(SystemRowWriter& writer) {
   for (const SystemTable& table : writer.execution.schema.get_tables()) {
     for (const Trigger& trigger : table.triggers) {
@@ -89,6 +85,10 @@ constexpr auto kTriggerFunctions = std::to_array<SystemFunction>({
 });
 
 }  // namespace
+
+int64_t get_trigger_oid(const Table& table, const Trigger& trigger) {
+  return derive_oid(fmt::format("trigger {}{}{}", table.name, '\0', trigger.name));
+}
 
 std::span<const SystemRelation> get_trigger_relations() { return kTriggerRelations; }
 std::span<const SystemFunction> get_trigger_functions() { return kTriggerFunctions; }
