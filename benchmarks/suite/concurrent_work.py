@@ -121,7 +121,7 @@ def repeat_scan(
     results: list[tuple[int | None, float]] = []
     with run.system.connect(site, index) as connection:
         load.sleep_until(0)
-        while (start_time := time.monotonic()) < load.end_time:
+        while (start_time := time.monotonic()) < load.end_time or not results:
             try:
                 value = connection.execute(query).fetchall()[0][0]
             except psycopg.Error as error:

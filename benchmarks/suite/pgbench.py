@@ -96,7 +96,9 @@ def run_script(run: Run, load: ScriptLoad) -> ScriptResult:
         samples = numpy.array(
             [(int(line[2]), int(line[4]) + int(line[5]) / 1e6) for line in lines if line[2].isdigit()]
         ).reshape(-1, 2)
-    latencies = samples[(samples[:, 1] >= start_time) & (samples[:, 1] < start_time + run.duration), 0] / 1000
+    is_measured = (samples[:, 1] >= start_time) & (samples[:, 1] < start_time + run.duration)
+    # pgbench starts its own timer only after its first connection. Without a warm-up, its whole run counts.
+    latencies = samples[is_measured | (total_time == run.duration), 0] / 1000
     if len(latencies) == 0:
         raise RuntimeError(f"pgbench finished no transaction of {load.name} after the warm-up")
     latency = format_milliseconds(*numpy.percentile(latencies, [50, 99, 100]))

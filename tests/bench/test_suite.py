@@ -30,10 +30,11 @@ def test_cases_print_one_passing_line_each(output_directory):
 
 @pytest.mark.slow
 def test_cost_lines_cover_threads_and_streams(output_directory):
-    # The duration of a pgbench run includes opening its connections, which takes 1 s on a busy machine.
+    # The duration of a pgbench run includes opening its connections, so the cases have only a few.
     labels = ["read-then-write@100x3", "pipeline@0x1", "mixed@200x3"]
     options = ["--accounts=1000", "--warmup=0", "--shared-cluster", f"--cluster-options={SMALL_CLUSTER}"]
-    result = run_suite(output_directory, *options, "--rest=0", *labels, program="measure_costs.py")
+    options += ["--rest=0", "--connections=8"]
+    result = run_suite(output_directory, *options, *labels, program="measure_costs.py")
     lines = result.stdout.splitlines()
     assert [(line.split()[0], line.split()[-1]) for line in lines] == [(label, "PASS") for label in labels]
     assert re.search(r" cpu=[\d.]+/\d+ .*\d+/\d+/\d+/\d+% ", lines[-1])
