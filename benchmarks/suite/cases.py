@@ -7,7 +7,9 @@ from typing import Any
 from suite import backups, mixed_work, operations
 from suite.backlog import measure_apply
 from suite.concurrent_work import BatchWork, LargeCopy, measure_standby_scans
-from suite.faults import Fault, add_answer_figures, add_instance_figures, add_survivor_figures
+from suite.faults import (
+    Fault, add_answer_figures, add_instance_figures, add_survivor_figures, remove_recovery_time,
+)
 from suite.indexes import measure_index_build, measure_indexed_payments
 from suite.ledger import measure_ledger_function
 from suite.maintenance import MAINTENANCE_CASES
@@ -38,7 +40,7 @@ def make_etcd_case(sites: str, start_command: str, end_command: str) -> Case:
     """The members of `sites` fail for 5 s."""
     commands = (1, start_command), (6, end_command)
     steps = tuple((offset, f"dev {command} {site}.etcd") for offset, command in commands for site in sites)
-    return make_isolated_case(Fault(steps), duration=8)
+    return make_isolated_case(Fault(steps, remove_recovery_time), duration=8)
 
 
 def make_failover_case(*steps: tuple[float, str], duration: float = 8) -> Case:

@@ -51,6 +51,11 @@ def add_survivor_figures(report: Report, target: str) -> None:
     report["figures"]["gap"] = f"{max(instance['longest_gap_ms'] for instance in survivors):.0f}"
 
 
+def remove_recovery_time(report: Report, _: str) -> None:
+    """For a fault that causes no gap, where the longest gap is unrelated to it."""
+    del report["figures"]["full_s"]
+
+
 def add_answer_figures(report: Report, _: str) -> None:
     del report["figures"]["lag"], report["figures"]["ms"]
     report["figures"]["answer_ms"] = format_milliseconds(

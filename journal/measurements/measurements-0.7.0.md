@@ -1,0 +1,121 @@
+# Runs of version 0.7.0
+
+All runs behind [docs/performance.md](../../docs/performance.md), which has the method. [benchmarks/README.md](../../benchmarks/README.md) explains the words of each line.
+Each section had a new virtual machine with 32 cores that ran nothing else, on a host with other tenants. RedoGuard's volumes were in memory and PostgreSQL's files on tmpfs, unless a line says otherwise.
+`OPTIONS` stands for `--memory-volumes 16GiB --data-directory /dev/shm --cluster-options "--share-cores --set client_tls=true --set tls_on_loopback=true"`.
+
+## Payments: e4db4ac0, release 766994c and PostgreSQL
+
+`old` is 766994c with `src/testing/memory_volume` copied in, under the new client. The lines are in the order of execution, with one cluster for each system and round.
+In the first round the host withheld up to 10 cores.
+
+```sh
+benchmarks/measure_headline.py results --shared-cluster --bench-options "--max-queue-delay 200ms" --binary old=PATH CASES
+benchmarks/run_suite.py results --data-directory /dev/shm postgresql:CASES
+```
+
+```
+old:zipf@60000x30 53935/s 11.8/250ms lag=54.9/123 dropped=203950 steal=140.8 cpu=9.1/236 11.9KB MISSED PASS
+old:zipf@20000x6 19973/s 5.5/26.4ms lag=25.8/54.3 steal=13.9 cpu=13.4/473 13.1KB MISSED PASS
+old:zipf@40000x6 39126/s 50.3/191ms lag=42.8/72.8 dropped=138 steal=49.0 cpu=10.1/276 11.6KB MISSED PASS
+old:zipf@120000x15 54567/s 247/319ms lag=90.6/156 dropped=1132277 steal=145.6 cpu=8.8/226 12.0KB MISSED PASS
+zipf@60000x30 48777/s 154/266ms lag=62.4/161 dropped=388074 steal=233.0 cpu=9.3/233 11.7KB MISSED PASS
+zipf@5000x6 5026/s 4.2/6.3ms lag=19.7/48.6 steal=1.0 cpu=40.4/1448 19.2KB MET PASS
+zipf@20000x6 19994/s 8.6/24.4ms lag=26.1/91.6 steal=27.2 cpu=13.4/462 12.8KB MISSED PASS
+zipf@40000x6 40154/s 11.4/24.0ms lag=29.9/105 steal=30.0 cpu=10.3/282 11.5KB MISSED PASS
+zipf@80000x8 78292/s 31.7/238ms lag=45.1/71.8 dropped=86905 steal=24.6 cpu=8.2/185 11.2KB MISSED PASS
+zipf@100000x8 71926/s 206/284ms lag=61.9/162 dropped=223076 steal=41.3 cpu=9.3/190 11.5KB MISSED PASS
+zipf@120000x15 79450/s 230/277ms lag=69.7/192 dropped=793667 steal=77.7 cpu=8.0/180 11.6KB MISSED PASS
+zipf@150000x8 70821/s 246/434ms lag=67.5/168 dropped=812396 steal=47.2 cpu=9.6/194 11.7KB MISSED PASS
+postgresql:zipf@500 tps=485 ms=2.9/5.4/10.2 lag=0.0/18.9 gap=18 PASS
+postgresql:zipf@1000 tps=1005 ms=2.9/5.7/16.0 lag=0.0/18.4 gap=8 PASS
+postgresql:zipf@1500 tps=1498 ms=2.9/6.5/21.5 lag=0.0/18.2 gap=6 PASS
+postgresql:zipf@0 tps=2890 ms=3.3/1721/5151 lag=0.0/18.8 gap=6 attempts=2 PASS
+postgresql:uniform@10000 tps=9965 ms=3.2/5.3/9.9 lag=0.0/18.4 gap=3 PASS
+postgresql:uniform@20000 tps=20795 ms=213/388/430 lag=0.0/20.6 gap=9 PASS steal=14s
+postgresql:uniform@0 tps=19569 ms=10.8/43.2/116 lag=0.0/20.0 gap=9 PASS steal=25s
+
+old:zipf@60000x30 60061/s 6.5/11.4ms lag=32.2/58.0 steal=0.4 cpu=8.2/222 11.7KB MISSED PASS
+old:zipf@20000x6 19932/s 4.7/7.6ms lag=19.3/46.4 steal=0.0 cpu=13.2/450 13.1KB MET PASS
+old:zipf@40000x6 39911/s 5.6/9.4ms lag=29.6/51.5 steal=0.1 cpu=9.2/278 11.7KB MET PASS
+old:zipf@120000x15 113307/s 218/238ms lag=65.2/73.1 dropped=105321 steal=1.0 cpu=7.4/167 11.6KB MISSED PASS
+zipf@60000x30 59995/s 5.7/8.8ms lag=23.6/53.8 steal=1.0 cpu=8.8/233 11.6KB MET PASS
+zipf@5000x6 4928/s 4.1/5.4ms lag=19.1/49.4 steal=0.0 cpu=44.0/1412 19.4KB MET PASS
+zipf@20000x6 20063/s 4.6/6.8ms lag=20.3/131 steal=0.0 cpu=14.8/475 14.8KB MISSED PASS
+zipf@40000x6 40096/s 5.2/7.8ms lag=22.1/127 steal=0.2 cpu=10.1/301 13.3KB MISSED PASS
+zipf@80000x8 79955/s 6.6/10.5ms lag=29.2/53.9 steal=0.2 cpu=8.4/199 11.2KB MISSED PASS
+zipf@100000x8 98018/s 11.6/242ms lag=37.8/59.2 dropped=14400 steal=0.2 cpu=9.0/179 11.3KB MISSED PASS
+zipf@120000x15 109857/s 222/240ms lag=42.8/67.0 dropped=153439 steal=0.7 cpu=8.6/170 11.5KB MISSED PASS
+zipf@150000x8 110603/s 233/245ms lag=55.3/75.4 dropped=427997 steal=0.4 cpu=8.5/170 11.5KB MISSED PASS
+postgresql:zipf@500 tps=505 ms=2.7/5.4/8.8 lag=0.0/18.2 gap=19 PASS
+postgresql:zipf@1000 tps=994 ms=2.8/5.3/11.7 lag=0.0/18.3 gap=9 PASS
+postgresql:zipf@1500 tps=1488 ms=2.9/6.9/17.3 lag=0.0/18.2 gap=6 PASS
+postgresql:zipf@0 tps=2976 ms=3.3/1535/5097 lag=0.0/18.8 gap=4 attempts=2 PASS
+postgresql:uniform@10000 tps=9999 ms=3.2/5.2/14.1 lag=0.0/18.4 gap=3 PASS
+postgresql:uniform@20000 tps=20082 ms=4.3/13.1/35.1 lag=0.0/19.8 gap=5 PASS
+postgresql:uniform@0 tps=19351 ms=12.0/36.0/93.5 lag=0.0/20.0 gap=8 PASS steal=12s
+
+old:zipf@60000x30 60015/s 8.6/22.0ms lag=35.0/59.4 steal=41.6 cpu=9.2/237 11.8KB MISSED PASS
+old:zipf@20000x6 20000/s 5.1/8.5ms lag=19.5/47.2 steal=0.3 cpu=14.0/488 13.0KB MET PASS
+old:zipf@40000x6 39933/s 5.7/9.6ms lag=25.5/53.3 steal=0.1 cpu=9.2/284 11.7KB MET PASS
+old:zipf@120000x15 114363/s 216/236ms lag=56.7/70.6 dropped=95023 steal=0.5 cpu=7.4/167 11.6KB MISSED PASS
+zipf@60000x30 59959/s 5.8/8.9ms lag=25.0/52.9 steal=1.5 cpu=8.9/235 11.6KB MET PASS
+zipf@5000x6 4969/s 4.2/5.6ms lag=19.6/50.1 steal=0.1 cpu=44.6/1464 19.4KB MET PASS
+zipf@20000x6 19949/s 4.7/7.0ms lag=20.6/110 steal=0.1 cpu=15.2/492 14.7KB MISSED PASS
+zipf@40000x6 39787/s 5.3/7.8ms lag=23.1/123 steal=0.2 cpu=9.9/298 11.6KB MISSED PASS
+zipf@80000x8 80054/s 6.8/11.8ms lag=28.8/54.9 steal=0.4 cpu=8.3/200 11.2KB MISSED PASS
+zipf@100000x8 101465/s 11.6/216ms lag=36.5/61.8 dropped=1058 steal=0.2 cpu=8.6/172 11.3KB MISSED PASS
+zipf@120000x15 117211/s 177/233ms lag=45.0/64.0 dropped=33096 steal=0.5 cpu=8.0/160 11.5KB MISSED PASS
+zipf@150000x8 114903/s 232/246ms lag=56.6/74.1 dropped=381182 steal=0.1 cpu=8.1/166 11.5KB MISSED PASS
+postgresql:zipf@500 tps=501 ms=2.7/4.8/9.9 lag=0.0/18.4 gap=20 PASS
+postgresql:zipf@1000 tps=997 ms=2.7/5.2/9.7 lag=0.0/18.2 gap=9 PASS
+postgresql:zipf@1500 tps=1517 ms=2.9/7.5/19.9 lag=0.0/18.2 gap=7 PASS
+postgresql:zipf@0 tps=2972 ms=3.5/1762/4676 lag=0.0/19.4 gap=4 attempts=2 PASS
+postgresql:uniform@10000 tps=9980 ms=3.4/5.7/11.6 lag=0.0/19.0 gap=3 PASS
+postgresql:uniform@20000 tps=20010 ms=4.5/14.0/38.7 lag=0.0/19.3 gap=9 PASS
+postgresql:uniform@0 tps=23491 ms=9.9/28.7/63.9 lag=0.0/18.4 gap=8 PASS
+```
+
+On a quiet host, 0.7.0 has a lower p99 than the release at each rate that both sustained, but the same saturated rate and no less CPU time per payment.
+At 100,000/s both quiet runs dropped payments, although the saturated rate is higher. The lag of c exceeded 100 ms at 20,000 and 40,000/s in both, and never did in the release's. Neither cause is known.
+
+## Faults: e4db4ac0
+
+`benchmarks/run_suite.py results OPTIONS CASES`, in three rounds, sorted by case here. The plot shows the runs with the longest gaps of `site-paused` and `city-primary-paused`.
+The clients had idle connections to the standbys, so the gaps contain no login.
+
+```
+city-standby-paused@60000 tps=59998 ms=6.5/210/236 lag=26.8/178 gap=203 full_s=0.3 end_p99=12.0 PASS steal=30s
+city-standby-paused@60000 tps=59786 ms=5.9/251/347 lag=21.8/192 gap=222 refused=338 full_s=0.3 end_p99=9.5 PASS
+city-standby-paused@60000 tps=59914 ms=5.9/212/244 lag=28.0/178 gap=225 full_s=0.3 end_p99=9.0 PASS steal=1s
+city-primary-paused@60000 tps=59963 ms=391/1547/1565 gap=1350 full_s=1.6 end_p99=17.7 PASS steal=3s
+city-primary-paused@60000 tps=59840 ms=220/1512/1601 gap=1372 full_s=1.5 end_p99=11.2 PASS
+city-primary-paused@60000 tps=59920 ms=142/1512/1593 gap=1367 full_s=1.5 end_p99=10.6 PASS
+city-fast-failover@60000 tps=59895 ms=6.6/769/908 gap=633 full_s=0.7 end_p99=13.9 PASS
+city-fast-failover@60000 tps=59959 ms=6.6/831/865 gap=627 full_s=0.8 end_p99=10.6 PASS
+city-fast-failover@60000 tps=59966 ms=6.2/722/850 gap=605 full_s=0.7 end_p99=12.8 PASS
+etcd-paused@60000 tps=59948 ms=5.6/9.2/23.7 lag=25.9/52.8 gap=10 end_p99=12.2 PASS
+etcd-paused@60000 tps=59972 ms=5.6/8.8/16.3 lag=25.3/54.5 gap=5 end_p99=9.1 PASS
+etcd-paused@60000 tps=59896 ms=5.6/8.9/26.1 lag=23.3/51.9 gap=5 end_p99=9.2 PASS
+etcd-leader-killed@60000 tps=60041 ms=5.7/8.7/13.7 lag=26.8/53.2 gap=6 end_p99=9.3 PASS steal=1s
+etcd-leader-killed@60000 tps=60009 ms=5.7/8.5/20.5 lag=24.8/52.9 gap=4 end_p99=9.6 PASS
+etcd-leader-killed@60000 tps=59965 ms=5.7/8.6/18.6 lag=25.1/55.2 gap=5 end_p99=8.5 PASS
+etcd-majority-killed@60000 tps=59990 ms=5.9/9.7/19.4 lag=23.9/53.4 gap=8 end_p99=10.0 PASS steal=3s
+etcd-majority-killed@60000 tps=60015 ms=5.7/8.8/20.5 lag=25.0/54.8 gap=6 end_p99=10.6 PASS
+etcd-majority-killed@60000 tps=60089 ms=5.7/8.9/15.0 lag=23.4/53.1 gap=5 end_p99=11.2 PASS
+instance-paused@60000x6 tps=59971 ms=201/963/4096 lag=32.8/757 gap=768 refused=38 full_s=0.9 end_p99=4081 PASS
+instance-paused@60000x6 tps=59897 ms=261/966/4096 lag=32.5/761 gap=861 refused=46 full_s=0.9 end_p99=4085 PASS
+instance-paused@60000x6 tps=59907 ms=251/998/4101 lag=28.2/54.5 gap=916 refused=75 full_s=0.9 end_p99=4089 PASS steal=1s
+storage-killed@60000x8 tps=59340 ms=34.2/634/757 gap=479 refused=3260 full_s=0.7 end_p99=37.0 PASS
+storage-killed@60000x8 tps=59241 ms=34.0/519/776 gap=416 refused=3357 full_s=0.5 end_p99=37.8 PASS
+storage-killed@60000x8 tps=59434 ms=34.4/667/900 gap=446 refused=3254 full_s=0.7 end_p99=40.9 PASS steal=3s
+site-paused@60000 tps=59809 ms=641/1879/1927 gap=1683 full_s=1.9 end_p99=38.0 PASS
+site-paused@60000 tps=59742 ms=396/1766/2010 gap=1595 full_s=1.7 end_p99=38.1 PASS
+site-paused@60000 tps=59794 ms=519/1766/1828 gap=1595 full_s=1.7 end_p99=37.9 PASS steal=2s
+```
+
+One run had all three sites on the machine's one virtual disk, which could not take the 700 MB/s:
+
+```
+zipf@60000x10 tps=54014 ms=8.0/1688/1796 lag=53.9/96.6 gap=46 disk=615/406 send_p99=1651 PASS steal=6s
+```
