@@ -138,7 +138,8 @@ def test_a_rows_only_user_changes_rows_and_no_schema(shared_cluster, teller):
         "TRUNCATE ledger", "DROP TABLE ledger", "CREATE TABLE ledger_copy (id int)",
         "ALTER TABLE ledger ADD note text", "ALTER TABLE ledger RENAME TO ledger_copy",
         "DROP INDEX ledger_amounts", "CREATE INDEX ON ledger (amount, id)",
-        "ALTER INDEX ledger_amounts RENAME TO ledger_copy",
+        "ALTER INDEX ledger_amounts RENAME TO ledger_copy", "SELECT * INTO ledger_copy FROM ledger",
+        "CREATE TABLE ledger_copy AS SELECT * FROM ledger",
     ):
         script = f"DELETE FROM ledger; {statement}"
         for text, is_prepared in ((statement, False), (statement, True), (script, False)):
@@ -148,9 +149,7 @@ def test_a_rows_only_user_changes_rows_and_no_schema(shared_cluster, teller):
             teller.execute("UPDATE ledger SET amount = amount + 1")
             with pytest.raises(psycopg.errors.InsufficientPrivilege), teller.transaction():
                 teller.execute(statement)
-    with pytest.raises(psycopg.errors.FeatureNotSupported):
-        teller.execute("SELECT * INTO ledger_copy FROM ledger")
-    assert teller.execute("SELECT * FROM ledger").fetchall() == [(1, 13)]
+    assert teller.execute("SELECT * FROM ledger").fetchall() == [(1, 15)]
 
 
 def test_log_lines_name_the_client_and_omit_its_values(shared_cluster):
