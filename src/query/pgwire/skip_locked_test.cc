@@ -141,6 +141,21 @@ TEST_P(SkipLockedTest, FunctionClaimsOneRowForEachCall) {
   EXPECT_EQ(fetch_committed_rows("SELECT id FROM jobs WHERE run_count = 1 ORDER BY id"), "11 13 14");
 }
 
+TEST_P(SkipLockedTest, FunctionLocksOnlyTheRowThatItUses) {
+  ASSERT_EQ(
+      fetch_committed_rows(
+          "CREATE FUNCTION lock_first_job() RETURNS int LANGUAGE plpgsql AS $$ DECLARE job_id int; BEGIN "
+          "SELECT id INTO job_id FROM jobs ORDER BY id FOR UPDATE; RETURN job_id; END $$;"
+          "CREATE FUNCTION lock_last_job() RETURNS int LANGUAGE sql AS "
+          "'SELECT id FROM jobs ORDER BY id DESC FOR UPDATE'"),
+      "");
+  WireClient holder = begin_transaction();
+  EXPECT_EQ(fetch_rows(holder, "SELECT lock_first_job()"), "11");
+  EXPECT_EQ(fetch_rows(holder, "SELECT lock_last_job()"), "16");
+  EXPECT_EQ(fetch_committed_rows(format_claim(6)), "12 13 14 15");
+  expect_commit(holder);
+}
+
 TEST_P(SkipLockedTest, OnlyConflictingLocksOfOthersCount) {
   const WireClient holder = lock_jobs("11", "FOR SHARE");
   WireClient worker = begin_transaction();

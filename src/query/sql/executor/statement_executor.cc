@@ -58,7 +58,7 @@ uint64_t execute_query(Execution& execution, const QueryPlan& query, RowSink& si
   run_operator(execution, query.root, [&] {
     sink.write_row(execution.get_registers(query.outputs));
     ++row_count;
-    return true;
+    return sink.needs_rows;
   });
   return row_count;
 }

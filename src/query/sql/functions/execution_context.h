@@ -125,6 +125,8 @@ class RowSink {
   virtual ~RowSink() = default;
   // One value per Plan::columns, valid during the call. May block and throw.
   virtual void write_row(std::span<const Value> values) = 0;
+
+  bool needs_rows = true;  // A query ends once write_row has cleared it. A write ignores it.
 };
 
 }  // namespace redoguard::sql

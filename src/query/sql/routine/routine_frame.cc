@@ -12,24 +12,19 @@ namespace {
 // Of the plans that one RoutineCache keeps.
 constexpr size_t kMaxRoutineCacheSize = 16 * kMebibyte;
 
-struct EnoughRows {};
-
 class VisitingSink final : public RowSink {
  public:
   VisitingSink(const Plan& plan, RoutineFrame::RowVisitor visit_row) : plan_(plan), visit_row_(visit_row) {}
 
   void write_row(std::span<const Value> values) override {
-    needs_rows_ = needs_rows_ && visit_row_(values);
-    ++row_count;
-    if (!needs_rows_ && plan_.kind == StatementKind::kSelect) throw EnoughRows{};
+    is_visiting_ = is_visiting_ && visit_row_(values);
+    needs_rows = is_visiting_ || plan_.kind != StatementKind::kSelect;
   }
-
-  uint64_t row_count = 0;
 
  private:
   const Plan& plan_;
   RoutineFrame::RowVisitor visit_row_;
-  bool needs_rows_ = true;
+  bool is_visiting_ = true;
 };
 
 const Plan& get_root_plan(const Execution& execution) {
@@ -357,13 +352,9 @@ uint64_t RoutineFrame::run_sql(const PreparedSql& prepared, RowVisitor visit_row
   // The work that a short statement has not reported ends with its meter.
   caller_.add_cost(4 * WorkMeter::kUnitCost);
   VisitingSink sink(*prepared.plan, visit_row);
-  try {
-    return caller_.query->get_nested_executor().execute_nested_plan(
-        caller_, function_.record.definer_id.value_or(caller_.role_id), *prepared.plan, prepared.parameters,
-        *run, context, sink);
-  } catch (const EnoughRows&) {
-    return sink.row_count;
-  }
+  return caller_.query->get_nested_executor().execute_nested_plan(
+      caller_, function_.record.definer_id.value_or(caller_.role_id), *prepared.plan, prepared.parameters,
+      *run, context, sink);
 }
 
 RoutineFrame::Row RoutineFrame::make_row(const Plan& plan, std::span<const Value> values, bool has_names) {

@@ -32,11 +32,6 @@ bool matches_handler(const RoutineBranch& handler, const SqlError& error) {
   });
 }
 
-// For a query of which only one row is used. A lock on a second row would hide it from other queue workers.
-bool stops_at_first_row(const Plan& plan) {
-  return plan.body->tries_locks && plan.kind == StatementKind::kSelect;
-}
-
 class RoutineRunner {
  public:
   using ResultWriter = absl::FunctionRef<void(std::span<const Value>)>;
@@ -266,9 +261,8 @@ class RoutineRunner {
       if (!has_targets) return true;
       if (row && allows_one_row)
         throw_raised_error(sqlstate::kTooManyRows, "query returned more than one row");
-      if (row) return false;  // Stopping costs an exception, which a query of one row avoids.
       row = RoutineFrame::make_row(plan, values, frame_.takes_field_names(step.targets));
-      return allows_one_row || !stops_at_first_row(plan);
+      return allows_one_row;
     });
     if (!row && step.is_strict) throw_raised_error(sqlstate::kNoDataFound, "query returned no rows");
     if (has_targets) {
@@ -290,13 +284,13 @@ class RoutineRunner {
                   function_.name, types.size(), prepared.plan->columns.size());
     }
     const uint64_t row_count = frame_.run_sql(prepared, [&](std::span<const Value> values) {
-      if (std::exchange(has_written_row_, true) && !function_.record.returns_set) return false;
+      has_written_row_ = true;
       // The values may belong to the buffers of the query, which its end releases.
       const RoutineFrame::Row row = RoutineFrame::make_row(*prepared.plan, values);
       std::vector<Value> copies;
       std::ranges::transform(row, std::back_inserter(copies), &RoutineField::value);
       emit_row(copies);
-      return function_.record.returns_set || !stops_at_first_row(*prepared.plan);
+      return function_.record.returns_set;
     });
     set_row_count(row_count);
     set_found(row_count > 0);
