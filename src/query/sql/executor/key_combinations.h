@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <array>
 #include <memory_resource>
-#include <vector>
 
 #include "common/base/bytes.h"
 
@@ -20,7 +22,7 @@ class KeyCombinations {
 
  private:
   struct Column {
-    std::vector<ByteSpan> values;
+    absl::InlinedVector<ByteSpan, 2> values;
     size_t value_index = 0;
   };
 
@@ -28,8 +30,9 @@ class KeyCombinations {
   bool sort_values();
   bool advance_indexes();
 
-  std::pmr::monotonic_buffer_resource resource_;
-  std::vector<Column> columns_;
+  std::array<char, 64> initial_buffer_;
+  std::pmr::monotonic_buffer_resource resource_{initial_buffer_.data(), initial_buffer_.size()};
+  absl::InlinedVector<Column, 1> columns_;
   size_t memory_size_ = 0;
   bool is_reverse_;
   bool is_started_ = false;

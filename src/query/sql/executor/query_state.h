@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include "query/sql/executor/executor.h"
 #include "query/sql/executor/row_spool.h"
@@ -109,9 +110,9 @@ class QueryState final : ExternalEvaluator {
   uintptr_t stack_address_;
   std::vector<std::unique_ptr<OpenPartition>> partitions_;
   absl::flat_hash_map<uint64_t, size_t> partition_indexes_;  // By the stamp of the tree.
-  std::vector<TableValueLoader> loaders_;
-  std::vector<std::unique_ptr<ChangedRows>> changed_rows_;
-  std::vector<std::unique_ptr<OperatorState>> states_;
+  absl::InlinedVector<TableValueLoader, 2> loaders_;
+  absl::InlinedVector<std::unique_ptr<ChangedRows>, 2> changed_rows_;
+  absl::InlinedVector<std::unique_ptr<OperatorState>, 8> states_;
   size_t frame_count_ = 0;  // Of the ExecutionBuffers::frames in use.
   std::optional<WorkMemory> schema_memory_;
   std::optional<SystemSchema> schema_;

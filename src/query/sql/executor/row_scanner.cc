@@ -16,6 +16,8 @@ constexpr size_t kMinRowBatchSize = 2;
 constexpr size_t kMaxRowBatchSize = 512;
 constexpr size_t kMaxKeyBatchSize = 4096;
 
+using KeyList = absl::InlinedVector<Bytes, 2>;
+
 // Returns false for a NULL that no key matches.
 bool append_key_part(const RowSource& source, size_t position, Value value, Bytes& key) {
   if (value.is_null() && !source.is_null_key[position]) return false;
@@ -198,7 +200,7 @@ class RowScanner {
   }
 
   void scan_unique_keys() {
-    std::vector<Bytes> keys;
+    KeyList keys;
     const auto add_key = [&](const Bytes& key) {
       if (key.size() <= kMaxKeySize) keys.push_back(key);
       return keys.size() < kMaxKeyBatchSize || visit_unique_keys(std::exchange(keys, {}));
@@ -206,7 +208,7 @@ class RowScanner {
     if (visit_prefixes(add_key)) visit_unique_keys(std::move(keys));
   }
 
-  bool visit_unique_keys(std::vector<Bytes> keys) {
+  bool visit_unique_keys(KeyList keys) {
     if (source_.index != nullptr) {
       locate_keys(source_.index->tree, std::exchange(keys, {}), [&](const RowAddress& entry) {
         buffers_.store.set_leaf_hint(entry.leaf);
