@@ -59,6 +59,24 @@ std::optional<RowPageCandidates> list_hinted_row_pages(const RunContext& run, co
   return page_ids;
 }
 
+// Consecutive keys, such as those of a queue, need only the descents for their first and last ones. Returns
+// false unless both lead to the same leaf.
+bool request_common_leaf(PageAccess& pages, std::span<RowAddress> rows) {
+  constexpr size_t kMinRowCount = 8;
+  constexpr size_t kMaxDifferingSize = 2;
+  if (rows.size() < kMinRowCount) return false;
+  std::array ends{rows.front(), rows.back()};
+  if (get_common_prefix_size(ends[0].key, ends[1].key) + kMaxDifferingSize < ends[0].key.size() ||
+      !std::ranges::all_of(rows, [&ends](const RowAddress& row) {
+        return row.tree == ends[0].tree && ends[0].key <= row.key && row.key <= ends[1].key;
+      }))
+    return false;
+  request_leaves(pages, ends);
+  if (ends[0].leaf.page_id == PageId{} || ends[0].leaf.page_id != ends[1].leaf.page_id) return false;
+  for (RowAddress& row : rows) row.leaf = ends[0].leaf;
+  return true;
+}
+
 }  // namespace
 
 BucketRow find_bucket_row_by_hints(const RunContext& run, const TreeId& tree, ByteSpan key) {
@@ -85,7 +103,7 @@ void request_existing_rows(const RunContext& run, std::span<RowAddress> rows) {
     if (!page_ids->empty()) prefetched_ids.push_back(page_ids->front());
   }
   if (bucket_row_count == 0) {
-    request_leaves(run.pages, rows);
+    if (!request_common_leaf(run.pages, rows)) request_leaves(run.pages, rows);
     return;
   }
   run.pages.prefetch_pages(prefetched_ids);
