@@ -43,6 +43,7 @@ PageOwnership::PageOwnership(EventLoop& loop, std::string site, const WriterSett
 
 void PageOwnership::change_membership(const SiteView& view) {
   loop_.announce_bulk_work(pages_.size() * kPageSize);
+  recent_pages_ = {};
   pages_.clear();
   directory_.clear();
   formatted_queue_.clear();
@@ -312,6 +313,7 @@ void PageOwnership::evict_pages() {
       deliver_message(get_page_home(page_id),
                       ReleasePage{.page_id = page_id, .generation = page->generation});
     }
+    recent_pages_[page_id.value % recent_pages_.size()] = {};
     pages_.erase(page_id);
   }
 }

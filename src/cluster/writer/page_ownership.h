@@ -38,8 +38,12 @@ class PageOwnership {
   }
 
   [[nodiscard]] WriterPage* find_page(PageId page_id) {
+    RecentPage& recent = recent_pages_[page_id.value % recent_pages_.size()];
+    if (recent.page_id == page_id && recent.page != nullptr) return recent.page;
     const auto page = pages_.find(page_id);
-    return page == pages_.end() ? nullptr : page->second.get();
+    if (page == pages_.end()) return nullptr;
+    recent = {page_id, page->second.get()};
+    return recent.page;
   }
   // Overlaps the cache misses of find_page and of the first use of these pages.
   void prefetch_entries(std::span<const PageId> page_ids);
@@ -108,6 +112,12 @@ class PageOwnership {
   Scn published_scn_;
   size_t capacity_ = 0;
   absl::flat_hash_map<PageId, std::unique_ptr<WriterPage>> pages_;
+  // A direct-mapped cache of `pages_`, in which even a hot page costs two cache misses and two TLB misses.
+  struct RecentPage {
+    PageId page_id;
+    WriterPage* page = nullptr;
+  };
+  std::array<RecentPage, 1024> recent_pages_;
   // Every unpinned page is in one of these. Most formatted pages are filled once and never used again, so
   // they are evicted first; one that is used again moves to the other queue, which is in second-chance order.
   std::deque<WriterPage*> formatted_queue_;
