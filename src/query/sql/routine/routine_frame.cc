@@ -213,7 +213,7 @@ RoutineFrame::RoutineFrame(Execution& caller, const StoredFunction& function,
 }
 
 RoutineField* RoutineFrame::find_field(const VariableReference& reference) {
-  RoutineFields& fields = variables[reference.variable_index].fields;
+  std::vector<RoutineField>& fields = variables[reference.variable_index].fields;
   if (reference.field.empty() && !fields.empty() && fields[0].name.empty()) return fields.data();
   const auto field = std::ranges::find(fields, reference.field, &RoutineField::name);
   return field == fields.end() ? nullptr : &*field;

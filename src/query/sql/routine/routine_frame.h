@@ -15,11 +15,9 @@ struct RoutineField {
   std::shared_ptr<const Bytes> storage;  // Of `value`, unless that is an argument of the call.
 };
 
-using RoutineFields = absl::InlinedVector<RoutineField, 1>;
-
 // A scalar has one field without a name.
 struct RoutineValue {
-  RoutineFields fields;
+  std::vector<RoutineField> fields;
   bool has_fixed_types = false;  // Otherwise each assignment decides them.
   bool has_row = false;          // Of a record. Otherwise it is NULL, and so are its fields.
 };
@@ -41,7 +39,7 @@ struct TriggerCall {
 // The variables of one call, and the statements that read them. Methods throw SqlError.
 class RoutineFrame {
  public:
-  using Row = RoutineFields;
+  using Row = std::vector<RoutineField>;
   using TypeList = absl::InlinedVector<Type, 24>;
   using RowVisitor = absl::FunctionRef<bool(std::span<const Value>)>;
 
