@@ -44,7 +44,7 @@ The run that takes the locks records hashes of the rows that `SKIP LOCKED` got a
 | An unavailable row on a snapshot | The coordinator lists up to 4,096 locked rows, and the trial is repeated | Listing only that row costs one round trip for each row ahead in the queue |
 | A row that has changed since the snapshot | A new snapshot, as for any lock | Skipping it, as first planned, hides an unlocked row from a transaction with an old snapshot |
 
-The first test of a function showed that `SELECT INTO` read a second row to avoid an exception, and so hid a job from the other workers. It now stops at the first row if the plan tries locks.
+The first test of a function showed that `SELECT INTO` read a second row to avoid an exception, and so hid a job from the other workers. A plain `FOR UPDATE` likewise locked that row. The sink of a function now ends its query without an exception, always at the first row.
 
 On a machine with a load average of about 200, the ledger passed at 300 payments/s with five times its share of workers and no retry. Twelve workers on four instances drained
 60,000 rows, 100 to 3,000 at a time, without an error or a repeated row. At 2,000 payments/s in memory-backed storage, three alternating runs took 169, 196 and 184 µs of writer CPU per payment
