@@ -157,6 +157,21 @@ TEST_F(TransactionTest, ProgramReportsNoticesUnlessDisabled) {
             "C(SET) C(DROP TABLE) Z(I)");
 }
 
+TEST_F(TransactionTest, DisabledNoticesOfAFunctionAreHiddenAndItsRowsAreNot) {
+  WireClient client = connect_client();
+  client.run_query(
+      "CREATE TABLE notes (id int); CREATE SEQUENCE numbers; CREATE FUNCTION add_note() RETURNS int LANGUAGE "
+      "plpgsql "
+      "AS $$BEGIN RAISE NOTICE 'added'; INSERT INTO notes VALUES (1); RETURN 7; END$$");
+  client.run_query("SET client_min_messages = warning");
+  const std::string expected_output = client.run_query("SELECT 7 AS add_note");
+  // The session knows from the second call on that the function writes.
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(client.run_query("SELECT add_note()"), expected_output);
+    EXPECT_EQ(client.run_query("SELECT setval('numbers', 7)::int AS add_note"), expected_output);
+  }
+}
+
 TEST_F(TransactionTest, PipelineMayUseTableThatItCreates) {
   EXPECT_EQ(connect_client().exchange_messages(make_statement("CREATE TABLE notes (note text)") +
                                                make_statement("INSERT INTO notes VALUES ($1)", {"a"}) +

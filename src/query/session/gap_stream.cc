@@ -55,12 +55,14 @@ void GapStream::write_messages(ByteSpan messages) {
          has_unopened_gap(gaps_[*open_gap_index_].statement_index))
     start_statement(gaps_[*open_gap_index_].statement_index);
   ++written_row_count_;
-  if (open_gap_index_ && !gaps_[*open_gap_index_].hides_notices) {
+  if (open_gap_index_) {
+    const ResponseSlot& gap = gaps_[*open_gap_index_];
     if (*open_gap_index_ == filled_gap_count_) {
-      context_.output.append(messages);
+      append_visible_messages(gap, messages, context_.output);
     } else if (const auto buffer = buffers_.find(*open_gap_index_); buffer != buffers_.end()) {
-      buffer->second.append(messages);
-      buffered_size_ += messages.size();
+      const size_t old_size = buffer->second.size();
+      append_visible_messages(gap, messages, buffer->second);
+      buffered_size_ += buffer->second.size() - old_size;
     }
   }
   send_full_output();

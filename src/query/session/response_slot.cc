@@ -19,6 +19,21 @@ ByteSpan get_first_rows(ByteSpan messages, uint64_t row_count) {
 
 }  // namespace
 
+void append_visible_messages(const ResponseSlot& gap, ByteSpan messages, Bytes& output) {
+  if (!gap.hides_notices) {
+    output.append(messages);
+    return;
+  }
+  while (!messages.empty()) {
+    const ByteSpan message = messages.substr(0, get_message_size(messages));
+    messages.remove_prefix(message.size());
+    // The severity is the first field, after the type and the length.
+    if (!message.starts_with(static_cast<char>(BackendMessage::kNoticeResponse)) ||
+        !message.substr(1 + sizeof(uint32_t)).starts_with("SNOTICE"))
+      output.append(message);
+  }
+}
+
 void append_result_end(const ResponseSlot& gap, const LoggedStatement& logged, uint64_t row_count,
                        Bytes& output) {
   if (gap.row_limit != 0 && row_count == gap.row_limit) {
@@ -52,7 +67,7 @@ void fill_gaps(std::span<const ResponseSlot> gaps, Decoder& results, bool is_loc
     const bool is_copy_to = logged.statement->kind == sql::StatementKind::kCopyTo;
     if (is_copy_to) append_copy_out_start(*logged.plan, output);
     const size_t result_offset = output.size();
-    if (!gap.hides_notices) output.append(result.messages);
+    append_visible_messages(gap, result.messages, output);
     if (is_copy_to) {
       insert_binary_copy_header(*logged.plan, result_offset, output);
       append_copy_out_end(*logged.plan, result.row_count, output);

@@ -28,6 +28,8 @@ struct ReplaceableResult {
   bool is_from_started_portal = false;
 };
 
+// Appends the whole backend `messages` of a result, without the notices that `gap` hides.
+void append_visible_messages(const ResponseSlot& gap, ByteSpan messages, Bytes& output);
 // Appends PortalSuspended or CommandComplete.
 void append_result_end(const ResponseSlot& gap, const LoggedStatement& logged, uint64_t row_count,
                        Bytes& output);

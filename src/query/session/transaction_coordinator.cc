@@ -121,9 +121,6 @@ void TransactionCoordinator::defer_statement(LoggedStatement statement) {
 
 ResponseSlot TransactionCoordinator::make_gap(size_t statement_index, size_t output_offset,
                                               uint64_t row_limit) const {
-  // The messages of a schema change are notices.
-  const bool has_notices = transaction.program.get_statements()[statement_index].statement->kind >=
-                           sql::StatementKind::kCreateTable;
   return {step_position_,
           statement_index,
           output_offset,
@@ -133,7 +130,7 @@ ResponseSlot TransactionCoordinator::make_gap(size_t statement_index, size_t out
           context_.variables.get_values().lock_timeout,
           transaction.state.block,
           transaction.state.savepoint != nullptr,
-          has_notices && !context_.are_notices_enabled(),
+          !context_.are_notices_enabled(),
           row_limit};
 }
 
