@@ -23,6 +23,15 @@ def test_violation_names_table_column_and_constraint(shared_cluster: Cluster, pr
         connection.execute("DROP TABLE fees")
 
 
+def test_violation_names_the_schema_of_its_table(shared_cluster: Cluster) -> None:
+    with shared_cluster.connect() as connection:
+        connection.execute("CREATE SCHEMA tariffs; CREATE TABLE tariffs.fees (id int PRIMARY KEY)")
+        with pytest.raises(psycopg.IntegrityError) as raised:
+            connection.execute("INSERT INTO tariffs.fees VALUES (1), (1)")
+        connection.execute("DROP SCHEMA tariffs CASCADE")
+    assert (raised.value.diag.schema_name, raised.value.diag.table_name) == ("tariffs", "fees")
+
+
 def test_changed_result_type_names_the_routine_that_drivers_expect(shared_cluster: Cluster) -> None:
     with shared_cluster.connect() as connection, shared_cluster.connect() as migration:
         migration.execute("CREATE TABLE codes (code varchar(10))")

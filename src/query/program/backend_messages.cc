@@ -87,7 +87,7 @@ void append_report(Severity severity, const sql::SqlError& error, Bytes& output)
   append_report_field('M', error.what(), output);
   append_report_field('D', error.detail, output);
   append_report_field('W', error.context, output);
-  if (!error.source.table.empty()) append_report_field('s', "public", output);
+  append_report_field('s', error.source.schema, output);
   append_report_field('t', error.source.table, output);
   append_report_field('c', error.source.column, output);
   append_report_field('n', error.source.constraint, output);

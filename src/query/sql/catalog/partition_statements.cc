@@ -127,10 +127,11 @@ void check_no_referencing_row(SchemaStatement& statement, const TableDefinition&
                     definition.get_local_name());
       }
       if (!has_referencing_row(statement, *child, key, link)) continue;
-      throw SqlError(sqlstate::kForeignKeyViolation,
-                     fmt::format(R"(removing partition "{}" violates foreign key constraint "{}")",
-                                 partition.get_local_name(), key.name),
-                     {}, {.table = definition.get_local_name(), .constraint = key.name});
+      throw SqlError(
+          sqlstate::kForeignKeyViolation,
+          fmt::format(R"(removing partition "{}" violates foreign key constraint "{}")",
+                      partition.get_local_name(), key.name),
+          {}, {.schema = definition.schema, .table = definition.get_local_name(), .constraint = key.name});
     }
   }
 }
@@ -152,7 +153,7 @@ void attach_table(SchemaStatement& statement, const TableDefinition& parent, con
     throw SqlError(sqlstate::kCheckViolation,
                    fmt::format("partition constraint of relation \"{}\" is violated by some row",
                                table.get_local_name()),
-                   {}, {.table = table.get_local_name()});
+                   {}, {.schema = table.schema, .table = table.get_local_name()});
   }
   // Its rows may refer to each other through the parent, so it must be a partition before they are verified.
   const bool refers_to_parent =
@@ -356,7 +357,7 @@ void check_new_partition_bounds(SchemaStatement& statement, const TableDefinitio
       sqlstate::kCheckViolation,
       fmt::format("updated partition constraint for default partition \"{}\" would be violated by some row",
                   name),
-      {}, {.table = name});
+      {}, {.schema = record->definition.schema, .table = name});
 }
 
 void check_inherited_parts(TreeStore& store, const TableDefinition& current, const TableChange& change) {

@@ -20,13 +20,12 @@ constexpr size_t kMaxBatchEntryCount = 384;
 constexpr size_t kMaxBatchWorkCount = 2048;
 
 SqlError make_violation_error(const Table& table, const CheckConstraint& check) {
-  if (!check.not_null_column.empty())
-    return make_null_rows_error(table.get_local_name(), check.not_null_column);
+  if (!check.not_null_column.empty()) return make_null_rows_error(table, check.not_null_column);
   return {sqlstate::kCheckViolation,
           fmt::format(R"(check constraint "{}" of relation "{}" is violated by some row)", check.name,
                       table.get_local_name()),
           {},
-          {.table = table.get_local_name(), .constraint = check.name}};
+          {.schema = table.schema, .table = table.get_local_name(), .constraint = check.name}};
 }
 
 class RowBatch final : WorkMeter {
@@ -180,14 +179,15 @@ SqlError make_index_build_error(const Table& table, const Index& index, const Va
   return {sqlstate::kUniqueViolation,
           fmt::format("could not create unique index \"{}\"", index.name),
           describe_key(table, index, row, time_zone) + " is duplicated.",
-          {.table = table.get_local_name(), .constraint = index.name}};
+          {.schema = table.schema, .table = table.get_local_name(), .constraint = index.name}};
 }
 
-SqlError make_null_rows_error(const std::string& table_name, const std::string& column_name) {
+SqlError make_null_rows_error(const Table& table, const std::string& column_name) {
   return {sqlstate::kNotNullViolation,
-          fmt::format(R"(column "{}" of relation "{}" contains null values)", column_name, table_name),
+          fmt::format(R"(column "{}" of relation "{}" contains null values)", column_name,
+                      table.get_local_name()),
           {},
-          {.table = table_name, .column = column_name}};
+          {.schema = table.schema, .table = table.get_local_name(), .column = column_name}};
 }
 
 Table build_pending_table(TreeStore& store, uint64_t change_id, const ChangeProgress& progress) {

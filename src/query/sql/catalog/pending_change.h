@@ -21,7 +21,7 @@ namespace redoguard::sql {
 
 [[nodiscard]] SqlError make_index_build_error(const Table& table, const Index& index, const Value* row,
                                               TimeZone time_zone);
-[[nodiscard]] SqlError make_null_rows_error(const std::string& table_name, const std::string& column_name);
+[[nodiscard]] SqlError make_null_rows_error(const Table& table, const std::string& column_name);
 
 // The numeric values are part of the transaction program format.
 enum class ChangeAction : uint8_t {

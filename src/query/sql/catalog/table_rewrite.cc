@@ -93,7 +93,7 @@ void copy_table_rows(TreeStore& store, const Table& source, const Table& target,
       insert_copied_rows(store, target, std::exchange(batch, {}), context.time_zone);
   }
   insert_copied_rows(store, target, batch, context.time_zone);
-  if (null_column != nullptr) throw make_null_rows_error(target.get_local_name(), null_column->name);
+  if (null_column != nullptr) throw make_null_rows_error(target, null_column->name);
 }
 
 }  // namespace redoguard::sql

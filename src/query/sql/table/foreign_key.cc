@@ -18,7 +18,7 @@ SqlError make_child_error(const Table& child, const ForeignKey& key, std::string
           fmt::format(R"(insert or update on table "{}" violates foreign key constraint "{}")",
                       child.get_local_name(), key.name),
           std::move(detail),
-          {.table = child.get_local_name(), .constraint = key.name}};
+          {.schema = child.schema, .table = child.get_local_name(), .constraint = key.name}};
 }
 
 std::string describe_columns(const Table& table, std::span<const size_t> column_indexes,
@@ -117,7 +117,7 @@ SqlError make_remaining_child_error(const Reference& reference, std::span<const 
                   parent.get_local_name(), key.name, child.get_local_name()),
       fmt::format(R"({} is still referenced from table "{}".)",
                   describe_columns(parent, key.parent_columns, values, time_zone), child.get_local_name()),
-      {.table = child.get_local_name(), .constraint = key.name}};
+      {.schema = child.schema, .table = child.get_local_name(), .constraint = key.name}};
 }
 
 }  // namespace redoguard::sql

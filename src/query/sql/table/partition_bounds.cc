@@ -59,7 +59,7 @@ SqlError make_partition_violation(const Table& partition) {
       sqlstate::kCheckViolation,
       fmt::format(R"(new row for relation "{}" violates partition constraint)", partition.get_local_name()),
       {},
-      {.table = partition.get_local_name()}};
+      {.schema = partition.schema, .table = partition.get_local_name()}};
 }
 
 SqlError make_missing_partition_error(const Table& parent, const Value* row, TimeZone time_zone) {
@@ -74,7 +74,7 @@ SqlError make_missing_partition_error(const Table& parent, const Value* row, Tim
           fmt::format(R"(no partition of relation "{}" found for row)", parent.get_local_name()),
           fmt::format("Partition key of the failing row contains ({}) = ({}).", fmt::join(names, ", "),
                       fmt::join(texts, ", ")),
-          {.table = parent.get_local_name()}};
+          {.schema = parent.schema, .table = parent.get_local_name()}};
 }
 
 }  // namespace redoguard::sql

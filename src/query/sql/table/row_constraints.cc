@@ -17,7 +17,7 @@ SqlError make_null_violation(const Table& table, const std::string& column_name)
           fmt::format(R"(null value in column "{}" of relation "{}" violates not-null constraint)",
                       column_name, table.get_local_name()),
           {},
-          {.table = table.get_local_name(), .column = column_name}};
+          {.schema = table.schema, .table = table.get_local_name(), .column = column_name}};
 }
 
 SqlError make_check_violation(const Table& table, const CheckConstraint& check) {
@@ -34,14 +34,14 @@ SqlError make_check_violation(const Table& table, const CheckConstraint& check) 
           fmt::format(R"(new row for relation "{}" violates check constraint "{}")", table.get_local_name(),
                       check.name),
           {},
-          {.table = table.get_local_name(), .constraint = check.name}};
+          {.schema = table.schema, .table = table.get_local_name(), .constraint = check.name}};
 }
 
 SqlError make_unique_violation(const Table& table, const Index& index, const Value* row, TimeZone time_zone) {
   return {sqlstate::kUniqueViolation,
           fmt::format("duplicate key value violates unique constraint \"{}\"", index.name),
           describe_key(table, index, row, time_zone) + " already exists.",
-          {.table = table.get_local_name(), .constraint = index.name}};
+          {.schema = table.schema, .table = table.get_local_name(), .constraint = index.name}};
 }
 
 SqlError make_duplicate_key_error(const Table& table, ByteSpan key, TimeZone time_zone) {

@@ -96,6 +96,7 @@ inline constexpr std::string_view kDataCorrupted = "XX001";
 
 // The fields by which a program identifies the cause of an error. Each may be empty.
 struct ErrorSource {
+  std::string schema;  // Of `table`.
   std::string table;
   std::string column;
   std::string constraint;
