@@ -3,6 +3,8 @@
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from drivers.clients import get_client_environment
 
 SCHEMA_FILE = Path(__file__).with_name("dump_schema.sql")
@@ -69,3 +71,21 @@ def test_database_moves_in_both_directions(shared_cluster, postgres, tmp_path):
     finally:
         drop_schemas(original)
         drop_schemas(redoguard)
+
+
+@pytest.mark.xfail(strict=True, reason="the subquery that hides the added column has only one alias")
+def test_view_with_two_spellings_of_a_table_is_dumped_after_an_added_column(shared_cluster):
+    environment = get_client_environment(shared_cluster, "a.1")
+    schema_script = """
+        CREATE SCHEMA dump_names;
+        CREATE TABLE dump_names.items (id bigint PRIMARY KEY);
+        CREATE VIEW dump_names.item_list AS SELECT dump_names.items.* FROM dump_names.items
+            WHERE items.id > 0;
+        ALTER TABLE dump_names.items ADD COLUMN note text;
+    """
+    try:
+        run_tool(environment, *PSQL, input_text=schema_script)
+        assert "CREATE VIEW dump_names.item_list" in run_tool(environment, "pg_dump", "--schema=dump_names")
+    finally:
+        run_tool(environment, *PSQL, "-c", "SET client_min_messages = error",
+                 "-c", "DROP SCHEMA IF EXISTS dump_names CASCADE")
