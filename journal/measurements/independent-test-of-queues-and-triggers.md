@@ -58,11 +58,25 @@ Not tested: real disks, object stores, `COPY` with triggers, results of `SKIP LO
 | `test_sequences.py` matches `"due":"12:30`; autovacuum is off in PostgreSQL; `test_monitoring.py` drops its table | Equal or stricter |
 | `unsupported.sql`, `row_lock_test.cc` | They lose only constructs that are now implemented |
 | Drain controller, contention detector, writer, etcd store, partial failures | Renames and new cases. Three of those are expected failures of known issues |
+| `test_sessions.py` expects 42501 for `SELECT INTO` | Stricter: the statement is now implemented, and joins the refused ones in every form. The total rises by the two added rounds |
 | Earlier: `test_expensive_queries_end_with_an_error` expects 53400 at a limit of 16 MiB | Accepted: both queries now spill, and must still end with one exact error. The default limit is not exercised |
 | Earlier: the metrics test enables `client_tls` | Stricter: the certificate's metric exists only then, and the dashboard is checked too |
 | Earlier: `PipelineWithAFailureUsesEachValueOnce` allows a gap | Accepted: gaps after a failure are documented. It still requires the exact rows, and that the failed call's value is not used again |
+
+## Later changes (reading only)
+
+No history above ran on these. Reading found no wrong answer.
+
+| Change | Why it is safe |
+|---|---|
+| The cache of the page table | Both statements that remove pages clear it, and no entry is replaced |
+| Two descents for a group of keys | They give only hints. `TreeStore` checks the tree, the key at the hinted index and the fences |
+| Inline key lists | The values point into a buffer of an object that cannot move |
+| `SELECT INTO` ends at its first row | `STRICT` still reads a second row, and a write still runs to its end |
+| Hidden notices | The filter receives whole messages, and removes only notices |
 
 ## Review of promises
 
 `docs/guarantees.md` against 0.6.0: promises 1 to 4 are not weaker, and row locks and sequences are new. The [previous review](independent-test-of-0.7.0.md#review-of-promises) still applies:
 there is one new assumption (one storage service for each site), and forcing the distant site needs more than an etcd majority. 55P03 is a further answer that means "not committed".
+The file has not changed with the features tested here. But the promise on row locks does not cover `FOR UPDATE` in a trigger whose statement takes no lock (F6).
