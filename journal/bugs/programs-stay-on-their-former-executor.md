@@ -32,5 +32,10 @@ With 16 busy loops, the test passes 12 of 12 runs with these fixes and [one of t
 
 **Tests.** `ProgramThatArrivesAfterNewRoutesReturnsIfItsOriginLackedThemAndItMissesAPage`, `NewRoutesReturnAnEscalatedProgramButNoLargeOne` and `TransferCountsOnceForEachWaitingTransaction` fail without the fixes.
 
+**A regression of the first fix**, found by a model's review. An instance drops routes that arrive before it knows that it has joined, and nobody sent them again. Until the next plan, the executor returned each of
+its programs that missed a page. With a round trip of 100 ms to storage during the join, a later INSERT of 500 rows went back and forth for 10 s and got 57P03; without that delay it took 20 ms.
+An executor now sends its routes to an origin whose programs carry an older version. Repeating the announcement after a join would not cover a coordinator that fails in the middle of one.
+`BatchCommitsAlthoughItsOriginHasMissedTheRoutes` fails without this.
+
 **What remains.** In 5 of 32 runs on one core, a few payments of the overload took 5 to 8 s, three times without a change of the routes; that was not traced. The planner also moves the executor when a load starts, probably because the benchmark's
 heartbeat is then the largest group, and on a slow core each move costs seconds. With 16 busy loops, one of about 20 closed loops had not ended after 118 s, with repeated expiries of the write lease. The harness's timeout is 120 s.

@@ -119,6 +119,8 @@ void PrimaryLog::process_message(AnnounceRoutes message) {
 // If either end has left, the origin learns the outcomes from the stream or reports them as unknown.
 void PrimaryLog::process_message(const ForwardedPrograms& message) {
   if (!context_.links.is_member(message.sender) || !context_.links.is_member(message.addressee)) return;
+  if (!message.headers.empty())
+    routes_.update_origin(message.sender.instance, message.headers.back().placement_version.routes_version);
   visit_parts(message.headers, message.parts, std::bind_front(&WriterProxy::add_task, &writer_));
 }
 

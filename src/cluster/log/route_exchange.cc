@@ -30,6 +30,10 @@ void RouteExchange::broadcast_routes() {
   if (current_.version != 0) context_.links.broadcast_message(current_);
 }
 
+void RouteExchange::update_origin(InstanceId origin, uint64_t routes_version) {
+  if (routes_version < current_.version) context_.links.send_message(origin, current_);
+}
+
 void RouteExchange::deliver_samples(TimePoint now) {
   if (samples_.empty() || now < next_delivery_time_) return;
   const PeerGroup::InstanceList instances = context_.peers.list_available_instances();

@@ -16,6 +16,9 @@ class RouteExchange {
   void adopt_routes(AnnounceRoutes announcement);
   // Also informs a member that has just joined.
   void broadcast_routes();
+  // Sends the routes to `origin` if its `routes_version` is older. It may have missed the broadcast, and the
+  // writer returns its programs until it has them.
+  void update_origin(InstanceId origin, uint64_t routes_version);
   // Call both every tick.
   void update_contention(TimePoint now) { contention_count_ += contention_.update_state(now) ? 1 : 0; }
   void deliver_samples(TimePoint now);

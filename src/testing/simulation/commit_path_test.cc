@@ -536,6 +536,36 @@ TEST(CommitPathTest, CancelledRequestIsNotDispatched) {
       {.adjust_settings = use_forwarding});
 }
 
+TEST(CommitPathTest, BatchCommitsAlthoughItsOriginHasMissedTheRoutes) {
+  check_scenario(
+      [](Scenario& scenario) {
+        const ConflictingPayments payments(scenario);
+        scenario.cluster.stop_host(kOrigin);
+        scenario.run_for(6s);
+        // The members announce their routes before the origin learns that it has joined.
+        Network& network = scenario.environment.get_network();
+        network.get_link({"a"}, kOrigin).extra_delay = 50ms;
+        scenario.cluster.start_host(kOrigin);
+        scenario.run_until_all_writable("a");
+        network.get_link({"a"}, kOrigin).extra_delay = 0s;
+        scenario.run_for(1s);
+
+        SimulatedCluster::Node& node = scenario.cluster.get_node(kOrigin);
+        const auto outcome = std::make_shared<std::optional<CommitOutcome>>();
+        node.submitter(
+            {std::vector<SqlStatement>(400, {"SELECT count(*) FROM accounts"})}, {},
+            [&node](CommitRequest request, CommitCallback callback) {
+              // A batch on a tree without a route is forwarded.
+              request.placement.rows.front().tree_stamp = 1;
+              node.instance->submit_commit(std::move(request), std::move(callback));
+            },
+            [outcome](const CommitResult& result) { *outcome = result.outcome; });
+        scenario.run_for(1s);
+        EXPECT_EQ(*outcome, CommitOutcome::kCommitted);
+      },
+      {.adjust_settings = use_forwarding});
+}
+
 class SilentConnectionTest : public testing::TestWithParam<Service> {};
 
 TEST_P(SilentConnectionTest, CommitsResumeAlthoughNewConnectionsWork) {
