@@ -134,7 +134,7 @@ Each figure is one run, of 8 to 15 s unless stated, and bench verified all of th
 2. **Cold pages cross the network twice, through one instance.** With more pages than cache, the applier's machine received 215 MB/s and sent 167 MB/s, which is what a link carries, and storage read 17 KB per payment. The disk was 73% busy and the writer 63%.
 3. **Under overload, some payments waited for seconds.** With small messages, 165 attempts exceeded the client's timeout of 5 s. Their time was in `execution_ms`. The executor was also the applier, sent 236 MB/s, and had the most steal of its site.
    Placement considers neither. The cause was not traced.
-4. **An overloaded instance left the site for 2 s**, as designed, because only its redo writes exceeded 200 ms. It was the applier. Its 558 refusals said `this instance is shutting down`, which misleads an operator.
+4. **An overloaded instance left the site for 2 s**, as designed, because only its redo writes exceeded 200 ms. It was the applier. Its 558 refusals said `this instance is shutting down`, which was misleading; the message now names both causes.
 5. **The largest database had several seconds without a commit.** The primary's storage logged `no disk write completes` six times during the load. Afterwards its virtual disk took 146 MB/s of flushed appends, with a worst one of 321 ms, against 1,200 MB/s on the machine of c.
    So the disk is the probable cause, but I have no trace of that time. The applier also left the site once, as in finding 4. Loading took 7.5 minutes, and no instance of the primary used more than 1.6 GB. bench's scan of all balances took 6 minutes,
    at 75 MB/s through the applier, whose busiest thread ran for 18% of the time and the disk for 11%. **This is 0.5% of 3 TB.**

@@ -29,7 +29,9 @@ Dispatcher::Dispatcher(LogContext& context, const RouteTable& routes, Contention
 
 void Dispatcher::add_request(CommitRequest request, CommitCallback callback, TimePoint now) {
   if (context_.state.is_draining)
-    return replies_.send_failure(callback, CommitOutcome::kUnavailable, "this instance is shutting down");
+    return replies_.send_failure(
+        callback, CommitOutcome::kUnavailable,
+        "this instance is leaving its site, because it is stopping or is slower than the others");
   if (const char* reason = control_.find_refusal(get_task_kind(request.placement)))
     return replies_.send_failure(callback, CommitOutcome::kUnavailable, reason);
   if (const auto reason =
