@@ -60,7 +60,7 @@ Transactions with row locks do not count, because their queue says nothing about
 
 The peak is unchanged: the log loops save 4 µs, but the writer and the session threads are 92 to 95% busy.
 
-A second series, on a slower host, compared the same old build with a later build, which also has all other features of the release. [docs/performance.md](../../docs/performance.md) has the new figures.
+A second series, on a slower host, compared the same old build with a later build, which also has all other features of the release. The later build had a p99 of 262, 9.9 and 10.2 ms at 60,000/s, and of 79.7, 46.8 and 59.5 ms at 100,000/s. Its peak was 108,987, 109,184 and 104,982/s, at 173, 172 and 182 µs.
 The old build had a p99 of 14.5, 12.5 and 41.6 ms at 60,000/s for 60 s, and of 118, 70.9 and 182 ms at 100,000/s. Its peak was 105,887, 104,472 and 101,012/s, at 179, 186 and 193 µs.
 Ten or eleven of its twelve rotations per minute had an interval above 35 ms; two runs of the new build had none.
 

@@ -119,3 +119,72 @@ One run had all three sites on the machine's one virtual disk, which could not t
 ```
 zipf@60000x10 tps=54014 ms=8.0/1688/1796 lag=53.9/96.6 gap=46 disk=615/406 send_p99=1651 PASS steal=6s
 ```
+
+## Payments before and after triggers, MERGE and SKIP LOCKED
+
+The first command above, where `old` is e4db4ac0 and the other build is 06a41fda. The difference is within the range of the runs.
+
+```
+old:zipf@60000x10 59970/s 6.3/22.0ms lag=30.1/58.4 steal=8.0 cpu=8.7/232 PASS
+old:zipf@120000x8 119204/s 42.3/135ms lag=42.1/63.4 steal=0.4 cpu=7.5/155 PASS
+zipf@60000x10 60069/s 5.7/9.0ms lag=25.3/52.4 steal=0.7 cpu=8.7/230 PASS
+zipf@120000x8 115006/s 207/232ms lag=47.3/69.4 dropped=19261 steal=6.4 cpu=7.7/158 PASS
+old:zipf@60000x10 60045/s 5.8/9.2ms lag=24.8/52.3 steal=1.2 cpu=8.7/232 PASS
+old:zipf@120000x8 118468/s 63.0/173ms lag=43.9/63.9 steal=0.6 cpu=8.0/157 PASS
+zipf@60000x10 60060/s 5.6/8.5ms lag=24.9/55.3 steal=0.2 cpu=8.7/228 PASS
+zipf@120000x8 119540/s 75.4/123ms lag=36.8/60.3 steal=0.3 cpu=8.0/158 PASS
+old:zipf@60000x10 60004/s 5.7/8.8ms lag=25.0/52.5 steal=0.6 cpu=8.6/231 PASS
+old:zipf@120000x8 108953/s 219/267ms lag=45.1/69.9 dropped=84789 steal=5.6 cpu=8.3/164 PASS
+zipf@60000x10 60035/s 5.8/14.2ms lag=24.5/52.9 steal=0.5 cpu=9.0/234 PASS
+zipf@120000x8 118515/s 153/229ms lag=47.0/66.1 dropped=5220 steal=1.2 cpu=7.8/156 PASS
+```
+
+## A clearing ledger: 06a41fda
+
+This pgbench load is not in the repository. A payment is one PL/pgSQL call with a request identifier, a funds check, two balances, two entries, a message of 2 KB and an outbox row; one of 200,000 accounts receives a tenth of them.
+Resubmissions, status inquiries, outbox workers with `SKIP LOCKED` and netting reports run beside it. Each run took 10 s. This build precedes a change that [saves about 5% of the writer's time](ledger-writer-profile.md).
+
+| System, clients, offered rate | Payments/s | p50, ms | p99, ms | p99 of the workers; the reports, ms |
+|---|---|---|---|---|
+| RedoGuard, 512, closed loop | 7,149; 6,523; 6,482 | 46; 51; 51 | 92; 110; 123 | 4,853 to 5,737; 647 to 748 |
+| The same without outbox workers | 12,727; 11,744; 13,700 | 31; 33; 27 | 68; 71; 62 | None; 547 to 1,275 |
+| RedoGuard, 256, 5,000/s | 4,756; 4,738; 4,609 | 5.0; 5.0; 5.2 | 89; 84; 94 | 140 to 160; 461 to 511 |
+| RedoGuard, 128, 2,000/s | 1,910; 1,967; 1,931 | 4.5; 4.4; 4.8 | 13; 10; 14 | 24 to 31; 414 to 493 |
+| PostgreSQL, 128, closed loop | 2,240; 2,184; 2,185 | 4.0; 4.0; 4.2 | 955; 954; 1,057 | 24 to 36; 47 to 62 |
+| PostgreSQL, 128, 2,000/s | 1,919; 1,880; 1,862 | 4.0; 4.0; 4.2 | 29; 33; 29 | 13 to 15; 39 to 54 |
+
+All 15 checks of the data passed in every run, and on b after each of three kills of site a at 2,000/s. The load's own verdict was FAIL in seven of the nine runs with an offered rate, on both systems,
+because the rate was 4 to 8% short. My guess, not tested, is that the logins count towards the 10 s.
+
+## Other work: 393825af
+
+Each cell lists the rounds in order. All runs that ended passed their checks. The time allowed only two rounds of the last seven rows.
+The first round's output of the first six rows was lost when my timeout of 170 s ended the list during the final `count(*)` of `cold-inserts`. That case takes 100 s in all, against 24 s on PostgreSQL.
+PostgreSQL's third round had up to 29 s of steal per case.
+
+| Case and options, beside `OPTIONS` | RedoGuard | PostgreSQL |
+|---|---|---|
+| `primary-lookups@5000 --shared-cluster --warmup 1 --duration 3`, as the next five | 84,640; 85,518/s | 137,730; 148,917; 125,584 |
+| `standby-lookups@5000`; pgbench was 85% busy on RedoGuard | 254,732; 259,827/s | 133,273; 142,854; 112,171 |
+| `multi-row-inserts@0` | 311,250; 305,700 rows/s | 316,800; 319,550; 264,050 |
+| `parallel-copy@0` | 850,641; 920,517 rows/s | 726,152; 766,334; 605,167 |
+| `wide-scans@0`: `sum`, and `COPY TO` | 3,116,067; 3,428,844, and 118,187; 116,515 rows/s | 7,517,596; 7,408,757; 7,345,923, and 66,668; 71,866; 65,979 |
+| `cold-inserts@0`; PostgreSQL had no memory limit, so its reads were not cold | 7,122; 6,702/s at a p99 of 347; 229 ms | 23,661; 25,219; 23,142 at 27; 24; 27 ms |
+| `read-then-write@20000x4 --connections 400 --warmup 1`; PostgreSQL in a closed loop of 96 | 20,078; 19,824; 17,127/s at a p99 of 378; 212; 577 ms; steal 4; 0; 22 s | 11,962; 12,153; 8,483 at 17; 17; 24 ms |
+| By hand, on an idle table of 2,000,000 rows of 124 bytes: `GROUP BY` with 100,003 groups on b | 0.694; 0.757; 0.991 s | 0.472; 0.482; 0.621 |
+| The same: `DELETE` of 100,000 adjacent rows | 0.076; 0.111; 0.076 s | 0.106; 0.069; 0.069 |
+| The same: `CREATE INDEX` on a scattered `bigint` | 1.798; 1.904; 2.061 s | 0.586; 0.603; 0.596 |
+| The same: `DROP TABLE` of a partition with as many rows | 0.006; 0.004; 0.005 s | 0.086; 0.079; 0.110 |
+| `uuid-keys@120000x5` by the first command above, as the next two | 99,978; 107,508; 102,175/s; steal 6.7; 1.3; 4.5 s | |
+| `five-rows@120000x5` | 94,154; 89,258; 87,046/s | |
+| `small-messages@300000x5` | 111,148; 116,471; 118,356/s; steal 7.1; 0.4; 4.9 s | |
+| `mixed@60000 --warmup 3` | 37,519; 38,552; 34,802/s at a p99 of 4.0; 3.8; 4.9 s, with 9,672; 10,929; 6,701 updates/s; steal 2; 2; 22 s | |
+| `verify@0 --accounts 5000000`, about 1 GB with files on tmpfs, as the next three | 309; 342 MB/s | |
+| `seed@0` | 415; 537 MB/s | |
+| `backup-and-restore@0`: the backup | 453; 490 MB/s | |
+| The same: the restore | 704; 732 MB/s | |
+| `during-backup@60000 --accounts 5000000 --warmup 3`, as the next two | p99 of 17.1; 11.1 ms; steal 17; 3 s | |
+| `during-verify@60000` | p99 of 12.3; 24.8 ms; steal 4; 16 s | |
+| `purges@60000` | p99 of 9.8; 15.8 ms, at most 22.4; each `DELETE` took 99 to 300 ms | |
+
+An earlier build had one run of `read-then-write@20000` with a p99 of 14.7 ms. These three do not reproduce it, and I did not look for the cause.
