@@ -187,4 +187,14 @@ PostgreSQL's third round had up to 29 s of steal per case.
 | `during-verify@60000` | p99 of 12.3; 24.8 ms; steal 4; 16 s | |
 | `purges@60000` | p99 of 9.8; 15.8 ms, at most 22.4; each `DELETE` took 99 to 300 ms | |
 
-An earlier build had one run of `read-then-write@20000` with a p99 of 14.7 ms. These three do not reproduce it, and I did not look for the cause.
+An earlier build had one run of `read-then-write@20000` with a p99 of 14.7 ms. These three do not reproduce it.
+Three alternating runs of 6 s with `OPTIONS --connections 400 --warmup 1` show that the features and fixes between these two commits are not the cause:
+
+| `read-then-write` | e4db4ac0 | ba96f39f |
+|---|---|---|
+| p99 at 20,000/s, ms | 303; 240; 220 | 268; 236; 256 |
+| p99 at 15,000/s, ms | 337; 314; 229 | 327; 230; 174 |
+| Closed loop, per second | 29,325; 31,613; 31,368 | 30,666; 30,554; 30,820 |
+| Its p99 and maximum, ms | 18.9/440; 18.3/464; 17.6/356 | 17.8/468; 18.1/404; 18.2/421 |
+
+The p99 does not fall with the rate, and the closed loop has the same maximum. So each run probably has one stall of about 0.4 s, which I did not locate.
