@@ -30,7 +30,6 @@ struct ClientTransaction : TransactionNode {
   uint64_t probe_number = 0;
   TimePoint arrival_time;
   TimePoint deadline;
-  uint64_t trace_arrival = 0, trace_frame = 0, trace_first_send = 0, trace_send = 0, trace_send_count = 0;
   CommitRequest request;
   CommitCallback callback;
   std::optional<StoredValues> values;

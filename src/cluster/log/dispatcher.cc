@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/mutation.h"
-#include "common/base/payment_trace.h"
 
 namespace redoguard {
 namespace {
@@ -45,7 +44,6 @@ void Dispatcher::add_request(CommitRequest request, CommitCallback callback, Tim
   transaction.number = ++last_number_;
   transaction.probe_number = context_.peers.start_probe();
   transaction.arrival_time = now;
-  if (is_traced(transaction.number)) transaction.trace_arrival = get_trace_time();
   transaction.deadline =
       now + context_.settings.get_commit_timeout(request.program.size() + request.values.size());
   transaction.request = std::move(request);
@@ -68,7 +66,6 @@ void Dispatcher::record_appended_values(size_t block_count, StoredValues values)
   for (; block_count > 0; --block_count) {
     ClientTransaction& transaction = *transactions_.find_first(State::kAwaitingFrame);
     transaction.values = values;
-    if (is_traced(transaction.number)) transaction.trace_frame = get_trace_time();
     values.position.offset.value += transaction.request.values.size();
     context_.statistics.redo_size += transaction.request.values.size();
     transactions_.set_state(transaction, State::kAwaitingAcceptance);
@@ -154,10 +151,6 @@ void Dispatcher::send_program(ClientTransaction& transaction, std::span<const In
   if (transaction.probe_number > context_.peers.get_answered_probe_number())
     return transactions_.set_state(transaction, State::kAwaitingProbe);
   contention_.record_program(has_route);
-  if (is_traced(transaction.number)) {
-    transaction.trace_send = get_trace_time();
-    if (transaction.trace_send_count++ == 0) transaction.trace_first_send = transaction.trace_send;
-  }
   transaction.executor = context_.links.get_member(executor);
   transaction.executor_offset = context_.peers.get_durable_offset(get_own_stream(executor));
   transactions_.set_state(transaction, State::kExecuting);
@@ -204,19 +197,6 @@ void Dispatcher::finish_transaction(ClientTransaction& transaction, const Result
   if (!ReplyGate::reveals_data(result.outcome)) return fail_transaction(transaction, result.outcome, output);
   const Duration timeout =
       context_.settings.get_commit_timeout(result.record_size + transaction.request.values.size());
-  if (is_traced(transaction.number) && result.outcome == CommitOutcome::kCommitted) {
-    const auto& rows = transaction.request.placement.rows;
-    write_trace_event({1, transaction.number, result.scn.value, context_.identity.instance.value,
-                       transaction.executor.instance.value, transaction.trace_arrival, transaction.trace_frame,
-                       transaction.trace_first_send, transaction.trace_send, get_trace_time(),
-                       transaction.trace_send_count, rows[0].key_prefix[0], rows[0].key_prefix[1],
-                       rows[1].key_prefix[0], rows[1].key_prefix[1]});
-    transaction.callback = [callback = std::move(transaction.callback)](CommitResult reply) {
-      write_trace_event({2, reply.scn.value, get_trace_time()});
-      reply.times.protection = -1ns;  // Marks the request for the session.
-      callback(std::move(reply));
-    };
-  }
   replies_.hold_reply(
       result.dependencies, now, timeout, std::move(transaction.callback),
       {result.outcome, result.scn, Bytes(output), {std::max(now - transaction.arrival_time, 0ns)}});

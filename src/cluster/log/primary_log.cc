@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/mutation.h"
-#include "common/base/payment_trace.h"
 
 namespace redoguard {
 namespace {
@@ -314,12 +313,6 @@ void PrimaryLog::release_replies() {
   dependencies_.read_gate.update_limits(protected_vector, window);
   dependencies_.read_gate.set_answered_probe_number(context_.peers.get_answered_probe_number());
   const TimePoint now = context_.loop.get_time();
-  // The times at which this instance learns that its own stream is durable here, and protected.
-  thread_local std::array<uint64_t, 2> traced_scns{};
-  const std::array<uint64_t, 2> scns{context_.protection.get_primary_vector()[context_.own_stream].value,
-                                     protected_vector[context_.own_stream].value};
-  if (std::exchange(traced_scns, scns) != scns)
-    write_trace_event({7, context_.identity.instance.value, get_trace_time(), scns[0], scns[1]});
   if (window.contains(now)) replies_.release_replies(protected_vector, now);
 }
 

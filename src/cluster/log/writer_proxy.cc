@@ -2,7 +2,6 @@
 
 #include "common/base/check.h"
 #include "common/base/mutation.h"
-#include "common/base/payment_trace.h"
 
 namespace redoguard {
 namespace {
@@ -13,7 +12,6 @@ std::pair<uint32_t, uint64_t> get_key(const TransactionId& id) { return {id.orig
 
 void WriterProxy::add_task(const TaskHeader& header, SharedBytes program) {
   ++task_count_;
-  if (is_traced(header.id.number)) write_trace_event({3, header.id.number, get_trace_time()});
   if (header.id.origin != context_.identity.instance) forwarded_ids_.insert(get_key(header.id));
   input_.tasks.push_back({header, std::move(program)});
 }
@@ -35,7 +33,6 @@ void WriterProxy::add_results(const std::vector<ResultHeader>& results, const Sh
     if (header.id.origin != context_.identity.instance) forwarded_ids_.erase(get_key(header.id));
     if (!is_mutation_enabled(Mutation::kPlainLamportClock))
       context_.peers.announce_scn(header.dependencies.get_maximum());
-    if (is_traced(header.id.number)) write_trace_event({4, header.id.number, get_trace_time()});
     if (header.scn != Scn{}) ++context_.statistics.commit_count;
     results_.add_reply(header.dependencies, deadline, {header, std::move(output)});
   });
@@ -77,7 +74,6 @@ void WriterProxy::expire_results(const Expiry& expiry) {
 }
 
 void WriterProxy::deliver_result(const ResultHeader& header, const SharedBytes& output) {
-  if (is_traced(header.id.number)) write_trace_event({5, header.id.number, get_trace_time()});
   if (header.id.origin == context_.identity.instance) return on_own_result_(header, output.get_span());
   forwarded_results_.add_part(context_.links.get_member(header.id.origin), header, output);
 }

@@ -1,6 +1,5 @@
 #include "query/session/session_activity.h"
 
-#include "common/base/payment_trace.h"
 #include "query/sql/types/text.h"
 
 namespace redoguard {
@@ -10,10 +9,6 @@ void SessionActivity::end_commit(const CommitResult& result, uint64_t transactio
   if (result.outcome != CommitOutcome::kCommitted) return;
   const Duration execution = request_times.execution - times_before_commit.execution;
   const Duration protection = request_times.protection - times_before_commit.protection;
-  if (protection < Duration{}) {
-    return write_trace_event({6, result.scn.value, static_cast<uint64_t>(commit_start_time.time_since_epoch().count()),
-                              get_trace_time()});
-  }
   // The log reads its clock once per batch, which may have begun before the submission.
   const Duration total = std::max(TimePoint::clock::now() - commit_start_time, execution + protection);
   latencies.total.add_samples(total, transaction_count);
