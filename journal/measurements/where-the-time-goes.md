@@ -63,7 +63,7 @@ Times are in ms. A phase has *p50 / p99 (mean among the slowest 1% of payments)*
 | What a payment waits for | Phase 9, which is mostly the standby's round trip: 37% of the mean | Those threads: phases 2, 6 and 10 are 56% of the time after sending | The network and the slowest instance: phases 2, 4, 5, 7, 8 and 11 are 88% |
 | **Why the last were last** | The host: all phases slow down together. None of the slowest 1% was near a table rotation | A full queue. The executor is also an origin, and has 43% of the slowest 1% | Slower machines: the two origins with 2.5 cores of steal have 75% of the slowest 1%. Site c receives less than the primary writes |
 
-The phases are from a temporary build that logged the times of every 32nd payment, joined with the client's record: 22,383, 32,962 and 5,659 payments, in one run of 12 s each. The left column is the best of three traced runs; the others had
+The phases are from a temporary build (commit 8192600d has its changes) that logged the times of every 32nd payment, joined with the client's record: 22,383, 32,962 and 5,659 payments, in one run of 12 s each. The left column is the best of three traced runs; the others had
 18.7 / 69 and 20.4 / 44. The traced run of the middle column committed 89,186/s. Instances on one machine hardly differ, so their phases are not listed.
 The shares are from `perf record -a -g` and `/proc/stat`; on one machine in runs of their own, at 60,022/s and 103,123/s. The threads' times are from `schedstat`.
 
