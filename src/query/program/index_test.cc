@@ -317,6 +317,18 @@ TEST_F(IndexTest, TruncateAndDropFreeAllIndexTrees) {
   EXPECT_EQ(load_table().indexes.size(), 1);
 }
 
+TEST_F(IndexTest, TruncateAbortsAPendingForeignKeyInsteadOfFollowingIt) {
+  create_table(3000);
+  database.run_query("CREATE TABLE parents (id int PRIMARY KEY)");
+  for (const char* query : {"TRUNCATE parents CASCADE", "TRUNCATE parents"}) {
+    database.run_query("INSERT INTO parents SELECT generate_series(1, 99)");
+    start_change("ALTER TABLE t ADD FOREIGN KEY (v) REFERENCES parents");
+    EXPECT_EQ(client.commit_query(query), "");
+    EXPECT_THAT(database.run_query("SELECT count(*) FROM t"), ElementsAre("3000"));
+    EXPECT_EQ(run_step(), "absent");
+  }
+}
+
 TEST_F(IndexTest, BlockOfAnOutdatedDefinitionDoesNotRun) {
   create_table(0);
   EXPECT_EQ(client.commit_query("INSERT INTO t VALUES (1, 1)"), "");

@@ -7,6 +7,7 @@
 #include "query/program/result_digest.h"
 #include "query/program/statement_error.h"
 #include "query/program/statement_sequences.h"
+#include "query/sql/executor/deferred_check.h"
 #include "query/sql/functions/session_description.h"
 #include "query/tree/restructuring.h"
 #include "query/tree/savepoint_pages.h"
@@ -341,16 +342,11 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
           registry_.get_plan(statement, *catalog_version_id, pages.wrap_run(run));
       outcome.status = plan ? ProgramStatus::kStatementFailed : plan.error();
       if (!plan) return;
-      if (commits && (*plan)->kind != sql::StatementKind::kSelect) {
-        // A schema change could rename what a check refers to. SET CONSTRAINTS has checked the keys that it
-        // made immediate only on a snapshot.
-        const bool changes_schema = (*plan)->kind >= sql::StatementKind::kCreateTable;
-        const bool has_new_modes =
-            std::exchange(last_write_modes, context.constraint_modes) != context.constraint_modes;
-        if ((changes_schema || has_new_modes) &&
-            !run_deferred_checks(deferred_checks, run, context, outcome, !changes_schema))
-          throw sql::SqlError(*outcome.error);
-      }
+      // SET CONSTRAINTS has checked the keys that it made immediate only on a snapshot.
+      if (commits && (*plan)->kind != sql::StatementKind::kSelect &&
+          std::exchange(last_write_modes, context.constraint_modes) != context.constraint_modes &&
+          !run_deferred_checks(deferred_checks, run, context, outcome, true))
+        throw sql::SqlError(*outcome.error);
       context.lock_observer =
           pages.is_rolled_back() ? nullptr : recorder.prepare_lock_observer(statement, **plan);
       const RunContext& statement_run =

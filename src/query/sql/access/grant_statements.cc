@@ -170,26 +170,15 @@ std::set<RoleId> resolve_controlled_roles(TreeStore& store, const RoleRights& ri
   return ids;
 }
 
-// Removes one overload of a function that others keep. Otherwise adds the name of `object` to `names`.
+// `object` is no function.
 void add_dropped_object(SchemaStatement& statement, const Securable& object, std::vector<ObjectName>& names) {
   if (object.kind == SecurableKind::kSchema) {
     names.push_back({ObjectKind::kSchema, {std::string(kPublicSchema), object.name.name}});
     return;
   }
-  const ObjectKind kind = object.kind == SecurableKind::kFunction ? ObjectKind::kFunction
-                          : object.kind == SecurableKind::kType   ? ObjectKind::kEnum
-                                                                  : ObjectKind::kView;
-  std::optional<CatalogObject> found = statement.catalog.find_object(kind, object.name);
-  if (!found) return;  // A page is missing.
-  std::vector<FunctionRecord> overloads;
-  if (kind == ObjectKind::kFunction) overloads = decode_overloads(*found);
-  std::erase_if(overloads, [&](const FunctionRecord& record) {
-    return make_function_securable(object.name, record) == object;
-  });
-  if (overloads.empty()) return names.push_back(found->name);
-  check_no_dependent_objects(statement.store, found->name, "dropping one overload");
-  found->definition = encode_record(overloads);
-  store_object(statement.store, *found);
+  const ObjectKind kind = object.kind == SecurableKind::kType ? ObjectKind::kEnum : ObjectKind::kView;
+  if (const std::optional<CatalogObject> found = statement.catalog.find_object(kind, object.name))
+    names.push_back(found->name);
 }
 
 }  // namespace
@@ -318,13 +307,17 @@ void drop_owned_objects(SchemaStatement& statement, const PgQuery__DropOwnedStmt
     }
   }
   std::vector<ObjectName> names;
+  std::set<Securable> functions;
   for (AccessList& list : list_access_lists(store)) {
-    if (ids.contains(list.owner_id) && list.object.kind != SecurableKind::kDatabase) {
+    if (ids.contains(list.owner_id) && list.object.kind == SecurableKind::kFunction) {
+      functions.insert(list.object);
+    } else if (ids.contains(list.owner_id) && list.object.kind != SecurableKind::kDatabase) {
       add_dropped_object(statement, list.object, names);
     } else if (rights.has_privileges_of(list.owner_id) && remove_grants(list)) {
       store_access_list(store, list);
     }
   }
+  std::ranges::move(remove_overloads(statement, functions), std::back_inserter(names));
   drop_objects(statement, std::move(names), node.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE);
 }
 

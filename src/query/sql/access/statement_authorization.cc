@@ -40,7 +40,6 @@ class StatementAuthorizer {
         return true;
       case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT:
         check_new_name(get_relation_name(*node.create_seq_stmt->sequence));
-        check_other_tables(node);
         return true;
       case PG_QUERY__NODE__NODE_CREATE_ENUM_STMT:
         check_new_name(
@@ -73,7 +72,6 @@ class StatementAuthorizer {
         return true;
       case PG_QUERY__NODE__NODE_ALTER_SEQ_STMT:
         check_relation_owner(*node.alter_seq_stmt->sequence);
-        check_other_tables(node);
         return true;
       case PG_QUERY__NODE__NODE_INDEX_STMT:
         check_relation_owner(*node.index_stmt->relation);
@@ -103,8 +101,7 @@ class StatementAuthorizer {
           check_removal(node.drop_stmt->remove_type, *object);
         return true;
       case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
-        for (const Node* table : NodeList(node.truncate_stmt->relations, node.truncate_stmt->n_relations))
-          check_truncation(*node.truncate_stmt, get_relation_name(*table->range_var));
+        check_truncation(*node.truncate_stmt);
         return true;
       case PG_QUERY__NODE__NODE_ALTER_OWNER_STMT:  // See change_owner.
         return true;
@@ -249,11 +246,6 @@ class StatementAuthorizer {
         check_relation_privilege(*inner.table_like_clause->relation, privilege::kSelect);
       } else if (inner.node_case == PG_QUERY__NODE__NODE_CONSTRAINT && inner.constraint->pktable != nullptr) {
         check_reference(*inner.constraint);
-      } else if (inner.node_case == PG_QUERY__NODE__NODE_DEF_ELEM &&
-                 std::string_view(inner.def_elem->defname) == "owned_by" &&
-                 inner.def_elem->arg->list->n_items > 1) {
-        check_owner(
-            find_named_securable(statement_, PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN, *inner.def_elem->arg));
       }
     });
   }
@@ -274,21 +266,21 @@ class StatementAuthorizer {
     }
   }
 
-  void check_truncation(const PgQuery__TruncateStmt& node, const QualifiedName& name) {
-    const std::optional<ObjectName> relation = statement_.catalog.find_relation(name);
-    if (!relation || relation->kind != ObjectKind::kTable) return;
-    require_schema_usage(store_, rights_, *find_securable(*relation));
-    for (std::vector<std::string> keys{relation->name.get_key()}; !keys.empty();) {
-      const std::optional<TableRecord> record = find_table_record(store_, keys.back());
-      keys.pop_back();
-      if (!record || !truncated_tables_.insert(record->definition.name).second) continue;
+  // A partition that is truncated through its parent needs no privilege of its own.
+  void check_truncation(const PgQuery__TruncateStmt& node) {
+    for (const Node* table : NodeList(node.relations, node.n_relations))
+      check_relation_privilege(*table->range_var, privilege::kTruncate);
+    const std::vector<std::string> keys = list_truncated_tables(statement_, node);
+    const std::set<std::string> key_set(keys.begin(), keys.end());
+    for (const std::string& key : keys) {
+      const std::optional<TableRecord> record = find_table_record(store_, key);
+      if (!record) continue;  // A page is missing.
       const TableDefinition& definition = record->definition;
       const Securable table{SecurableKind::kTable, definition.get_object_name().name};
-      require_privilege(store_, rights_, table, privilege::kTruncate);
+      if (!definition.partition || !key_set.contains(definition.partition->parent_table))
+        require_privilege(store_, rights_, table, privilege::kTruncate);
       if (node.restart_seqs != 0 && !definition.list_owned_sequences().empty())
         require_ownership(store_, rights_, table);
-      if (node.behavior != PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE) continue;
-      std::ranges::copy(list_referencing_tables(store_, definition), std::back_inserter(keys));
     }
   }
 
@@ -296,7 +288,6 @@ class StatementAuthorizer {
   const RoleRights& rights_;
   ExecutionContext context_;
   SchemaStatement statement_;  // Only for its names.
-  std::set<std::string> truncated_tables_;
 };
 
 }  // namespace

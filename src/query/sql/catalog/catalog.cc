@@ -160,6 +160,29 @@ void update_partitioned_table(TreeStore& store, const TableDefinition* old_table
                  });
 }
 
+// The change of `partition` can be the one that makes its parent referenced.
+void copy_referenced_columns(TreeStore& store, TableRecord& partition) {
+  const std::optional<TableRecord> parent =
+      find_table_record(store, partition.definition.partition->parent_table);
+  if (!parent) return;  // A page is missing.
+  edit_definitions(partition, [&parent](TableDefinition& definition) {
+    if (definition.partition)
+      definition.partition->referenced_columns = parent->definition.list_referenced_columns();
+  });
+}
+
+// Release 0.7.0 could store no referenced columns for a partition with a foreign key to its own parent.
+void restore_referenced_columns(TableDefinition& table) {
+  if (!table.partition || !table.partition->referenced_columns.empty() ||
+      std::ranges::count(table.foreign_keys, table.partition->parent_table, &ForeignKey::parent_table) == 0)
+    return;
+  TableDefinition parent{.referencing_tables = {table.name}};
+  if (table.partition->has_inherited_primary_key) parent.key_columns = table.key_columns;
+  std::ranges::copy_if(table.indexes, std::back_inserter(parent.indexes),
+                       [](const IndexDefinition& index) { return !index.parent_index.empty(); });
+  table.partition->referenced_columns = parent.list_referenced_columns();
+}
+
 // Keeps ForeignKey::parent_table and Table::referencing_tables consistent with a change of one table.
 void update_related_tables(TreeStore& store, const TableRecord* old_record, TableRecord* new_record) {
   const std::string old_name = old_record != nullptr ? old_record->definition.name : "";
@@ -211,7 +234,11 @@ Bytes encode_table_record(const TableRecord& record) {
 
 TableRecord decode_table_record(ByteSpan value) {
   const auto format_version = static_cast<uint8_t>(value.empty() ? 0 : value.front());
-  if (format_version == TableRecord::kFormatVersion) return decode_record<TableRecord>(value.substr(1));
+  if (format_version == TableRecord::kFormatVersion) {
+    auto record = decode_record<TableRecord>(value.substr(1));
+    edit_definitions(record, restore_referenced_columns);
+    return record;
+  }
   if (format_version > 0 && format_version < TableRecord::kFormatVersion)
     return convert_legacy_table_record(value);
   throw_error(sqlstate::kDataCorrupted, "unknown catalog format: format_version={} expected={}",
@@ -250,6 +277,7 @@ void replace_table_record(TreeStore& store, const TableRecord* old_record,
   const bool keeps_name =
       old_record != nullptr && new_record && new_record->definition.name == old_record->definition.name;
   update_related_tables(store, old_record, new_record ? &*new_record : nullptr);
+  if (new_record && new_record->definition.partition) copy_referenced_columns(store, *new_record);
   update_partitioned_table(store, old_record != nullptr ? &old_record->definition : nullptr,
                            new_record ? &new_record->definition : nullptr);
   update_table_access(store, old_record, new_record ? &*new_record : nullptr);

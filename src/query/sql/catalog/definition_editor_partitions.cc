@@ -361,7 +361,6 @@ void DefinitionEditor::follow_parent_change(const TableDefinition& old_parent, c
   follow_index_changes(old_parent, change);
   for (const CheckDefinition& check : parent.checks) inherit_check(check, !check.is_pending);
   for (const ForeignKey& key : parent.foreign_keys) inherit_foreign_key(key, !key.is_pending);
-  definition_.partition->referenced_columns = parent.list_referenced_columns();
 }
 
 void DefinitionEditor::follow_column_changes(const TableDefinition& old_parent, const TableChange& change) {

@@ -5,6 +5,7 @@
 #include "query/sql/access/access_statements.h"
 #include "query/sql/catalog/definition_change.h"
 #include "query/sql/catalog/schema_statement.h"
+#include "query/sql/routine/function_statements.h"
 #include "query/sql/types/record_codec.h"
 
 namespace redoguard::sql {
@@ -60,6 +61,12 @@ void apply_owner_option(SchemaStatement& statement, const QualifiedName& sequenc
     return;
   }
   const TableRecord owner = statement.catalog.get_table(get_qualified_name(names.first(names.size() - 1)));
+  // The statement's role owns the sequence, so this also authorizes the change of the table.
+  if (read_access_list(statement.store, {SecurableKind::kSequence, sequence}).owner_id !=
+      read_access_list(statement.store, {SecurableKind::kTable, owner.definition.get_object_name().name})
+          .owner_id)
+    throw_error(sqlstate::kObjectNotInPrerequisiteState,
+                "sequence must have same owner as table it is linked to");
   if (owner.definition.schema != sequence.schema)
     throw_error(sqlstate::kObjectNotInPrerequisiteState,
                 "sequence must be in same schema as table it is linked to");
@@ -207,7 +214,10 @@ void set_comment(SchemaStatement& statement, const PgQuery__CommentStmt& node) {
               comment;
         });
   }
-  const ObjectName name = read_object_name(node.objtype, *node.object, "COMMENT ON");
+  const ObjectName name = node.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION
+                              ? ObjectName{ObjectKind::kFunction,
+                                           resolve_function(statement, *node.object->object_with_args)->name}
+                              : read_object_name(node.objtype, *node.object, "COMMENT ON");
   CatalogObject object = *statement.find_object(name.kind, name.name);
   if (name.kind != ObjectKind::kTable && name.kind != ObjectKind::kIndex) {
     object.comment = comment;

@@ -21,6 +21,12 @@ Bytes make_object_key(ObjectKind kind, const QualifiedName& name) {
 
 QualifiedName make_schema_name(const std::string& schema) { return {std::string(kPublicSchema), schema}; }
 
+// See QualifiedName::get_key.
+[[noreturn]] void throw_shared_key(const QualifiedName& name) {
+  throw_unsupported(fmt::format(
+      R"(an object "{}" in schema public together with an object of that qualified name)", name.get_key()));
+}
+
 void update_copies(TreeStore& store, const ObjectName& old_name, const CatalogObject& object) {
   for (const TableRecord& old_record : list_tables(store)) {
     TableRecord record = old_record;
@@ -112,12 +118,17 @@ TableRecord CatalogResolver::get_table(const ObjectName& relation) const {
 
 bool CatalogResolver::is_relation_name_used(const QualifiedName& name, std::string_view table_key) const {
   const std::string key = name.get_key();
-  return key == kReplicationViewName || read_row_(key) || is_object_name_used(ObjectKind::kView, name) ||
-         read_row_(make_index_name_key(key)).value_or(Bytes(table_key)) != table_key;
+  if (key == kReplicationViewName || is_object_name_used(ObjectKind::kView, name)) return true;
+  if (!read_row_(key) && read_row_(make_index_name_key(key)).value_or(Bytes(table_key)) == table_key)
+    return false;
+  if (!find_relation(name)) throw_shared_key(name);
+  return true;
 }
 
 bool CatalogResolver::is_object_name_used(ObjectKind kind, const QualifiedName& name) const {
-  return read_row_(make_object_key(kind, name)).has_value();
+  const std::optional<Bytes> row = read_row_(make_object_key(kind, name));
+  if (row && decode_record<CatalogObject>(*row).name.name != name) throw_shared_key(name);
+  return row.has_value();
 }
 
 // The schema public has no row until it is dropped, and then one without a name.
@@ -158,8 +169,9 @@ void store_object(TreeStore& store, const CatalogObject& object, const ObjectNam
   if (!old_object &&
       object.name == ObjectName{ObjectKind::kSchema, make_schema_name(std::string(kPublicSchema))})
     old_object = object;
-  update_object_access(store, old_object && !old_object->name.name.name.empty() ? &*old_object : nullptr,
-                       &object);
+  if (old_object && old_object->name.name.name.empty()) old_object.reset();
+  if (old_object && old_object->name.name != stored_name.name) throw_shared_key(stored_name.name);
+  update_object_access(store, old_object ? &*old_object : nullptr, &object);
   if (old_name != nullptr)
     store.erase_derived_row(kCatalogTree, make_object_key(old_name->kind, old_name->name));
   const Bytes key = make_object_key(object.name.kind, object.name.name);

@@ -31,6 +31,7 @@ class CatalogResolver final : public ObjectResolver {
   // `relation` is a table, or one of its indexes.
   [[nodiscard]] TableRecord get_table(const ObjectName& relation) const;
   // Whether a new relation cannot have `name`, which has its schema. Ignores the indexes of `table_key`.
+  // These two throw 0A000 if an object of another schema has the key of `name`.
   [[nodiscard]] bool is_relation_name_used(const QualifiedName& name, std::string_view table_key = {}) const;
   [[nodiscard]] bool is_object_name_used(ObjectKind kind, const QualifiedName& name) const;
   [[nodiscard]] bool has_schema(const std::string& schema) const;

@@ -195,6 +195,10 @@ Table build_pending_table(TreeStore& store, uint64_t change_id, const ChangeProg
   return build_table(record.pending_change->definition, record.tree);
 }
 
+void abort_pending_change(TreeStore& store, const TableRecord& record) {
+  replace_table_record(store, &record, TableRecord{.tree = record.tree, .definition = record.definition});
+}
+
 ChangeStatus run_change_step(const RunContext& run, uint64_t change_id, ChangeAction action,
                              const ExecutionContext& context, WallTime step_time,
                              const ScannedEntries& scanned) {
@@ -203,7 +207,7 @@ ChangeStatus run_change_step(const RunContext& run, uint64_t change_id, ChangeAc
   if (!progress) return {ChangeState::kAbsent};
   const TableRecord record = get_changed_record(store, change_id, *progress);
   if (action == ChangeAction::kAbort || (action == ChangeAction::kAbortIfMarked && progress->is_marked)) {
-    replace_table_record(store, &record, TableRecord{.tree = record.tree, .definition = record.definition});
+    abort_pending_change(store, record);
     return {ChangeState::kAbsent};
   }
   const TableDefinition& target = record.pending_change->definition;

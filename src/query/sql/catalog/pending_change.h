@@ -61,5 +61,7 @@ struct ScannedEntries {
 [[nodiscard]] ChangeStatus run_change_step(const RunContext& run, uint64_t change_id, ChangeAction action,
                                            const ExecutionContext& context, WallTime step_time,
                                            const ScannedEntries& scanned);
+// The statement that has started the change of `record` then starts again.
+void abort_pending_change(TreeStore& store, const TableRecord& record);
 
 }  // namespace redoguard::sql

@@ -152,10 +152,6 @@ ObjectName read_object_name(PgQuery__ObjectType type, const Node& object, std::s
       {PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN, ObjectKind::kDomain},
       {PG_QUERY__OBJECT_TYPE__OBJECT_EXTENSION, ObjectKind::kExtension},
   });
-  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION) {
-    return {ObjectKind::kFunction,
-            get_qualified_name({object.object_with_args->objname, object.object_with_args->n_objname})};
-  }
   const auto* entry = std::ranges::find(kKinds, type, &decltype(kKinds)::value_type::first);
   if (entry == kKinds.end()) throw_unsupported_object(type, command);
   if (object.node_case == PG_QUERY__NODE__NODE_STRING)

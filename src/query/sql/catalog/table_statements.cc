@@ -169,6 +169,21 @@ std::vector<ObjectName> list_released_sequences(const TableDefinition& current,
   return names;
 }
 
+bool references_table(const TableDefinition& child, const TableDefinition& table) {
+  return std::ranges::any_of(child.foreign_keys, [&table](const ForeignKey& key) {
+    return key.parent_table == table.name ||
+           (table.partition && key.parent_table == table.partition->parent_table);
+  });
+}
+
+// The rows that a pending foreign key has verified lose their parents when `table` is truncated.
+void abort_referencing_changes(TreeStore& store, const TableDefinition& table) {
+  for (const std::string& name : list_referencing_tables(store, table)) {
+    const std::optional<TableRecord> child = find_table_record(store, name);
+    if (child && child->pending_change) abort_pending_change(store, *child);
+  }
+}
+
 // Lets a statement continue the index build of an equal one whose session may have ended. Returns the
 // identifier of that change, or 0, after which the caller must fail.
 uint64_t resume_index_build(SchemaStatement& statement, const TableRecord& record) {
@@ -315,6 +330,9 @@ std::vector<std::string> list_truncated_tables(SchemaStatement& statement,
     if (!record) continue;
     std::ranges::for_each(list_partition_names(store, record->definition), add_name);
     for (const std::string& child : list_referencing_tables(store, record->definition)) {
+      // A pending foreign key may never become valid; see abort_referencing_changes.
+      const std::optional<TableRecord> child_record = find_table_record(store, child);
+      if (!child_record || !references_table(child_record->definition, record->definition)) continue;
       if (!add_name(child) || node.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE) continue;
       throw SqlError(sqlstate::kFeatureNotSupported,
                      "cannot truncate a table referenced in a foreign key constraint",
@@ -328,6 +346,8 @@ void truncate_tables(SchemaStatement& statement, std::span<const std::string> na
                      bool restarts_sequences) {
   TreeStore& store = statement.store;
   for (const std::string& table_name : names) {
+    if (const std::optional<TableRecord> record = find_table_record(store, table_name))
+      abort_referencing_changes(store, record->definition);
     const std::optional<TableRecord> record = find_table_record(store, table_name);
     if (!record) continue;
     // This aborts a pending change.

@@ -17,24 +17,6 @@
 namespace redoguard::sql {
 namespace {
 
-// Every statement of a client or a routine passes through here. Those that enforce a foreign key do not.
-template <typename RunStatement>
-uint64_t run_authorized(const Plan& plan, RoleId role_id, const RunContext& run,
-                        RunStatement&& run_statement) {
-  if (role_id != kAdministratorRoleId && !plan.access->is_known_to_allow(role_id))
-    authorize_plan(*plan.access, plan.catalog_version_id, role_id, run);
-  if (plan.kind < StatementKind::kCreateTable || plan.access->schema_statement.empty())
-    return run_statement();
-  TreeStore store(run);
-  const RoleId outer_creator_id = read_creator_id(store);
-  if (outer_creator_id == role_id) return run_statement();
-  store_creator_id(store, role_id);
-  const uint64_t row_count = run_statement();
-  TreeStore changed_store(run);
-  store_creator_id(changed_store, outer_creator_id);
-  return row_count;
-}
-
 // Follows the parameters.
 void load_invariants(Execution& execution) {
   std::vector<Value>& slots = execution.buffers.slots;
@@ -291,11 +273,33 @@ uint64_t Executor::complete_statement(const Plan& plan, const RunContext& run, E
   return row_count;
 }
 
+template <typename RunStatement>
+uint64_t Executor::run_authorized(const Plan& plan, const RunContext& run, ExecutionContext& context,
+                                  Invocation invocation, const RunStatement& run_plan) {
+  const RoleId role_id = invocation.role_id;
+  if (role_id != kAdministratorRoleId && !plan.access->is_known_to_allow(role_id))
+    authorize_plan(*plan.access, plan.catalog_version_id, role_id, run);
+  if (plan.kind < StatementKind::kCreateTable || plan.access->schema_statement.empty()) return run_plan();
+  if (context.deferred_checks != nullptr && !context.deferred_checks->empty()) {
+    enforce_references(run, context, invocation, [&context](ReferenceEnforcer& enforcer) {
+      for (DeferredCheck& check : *context.deferred_checks) enforcer.record_violation(check);
+    });
+  }
+  TreeStore store(run);
+  const RoleId outer_creator_id = read_creator_id(store);
+  if (outer_creator_id == role_id) return run_plan();
+  store_creator_id(store, role_id);
+  const uint64_t row_count = run_plan();
+  TreeStore changed_store(run);
+  store_creator_id(changed_store, outer_creator_id);
+  return row_count;
+}
+
 uint64_t Executor::execute_plan(const Plan& plan, ByteSpan parameters, const RunContext& run,
                                 ExecutionContext& context, RowSink& sink) {
   const Invocation invocation{context.role_id};
   return complete_statement(plan, run, context, invocation, [&] {
-    return run_authorized(plan, context.role_id, run,
+    return run_authorized(plan, run, context, invocation,
                           [&] { return run_statement(plan, parameters, run, context, invocation, sink); });
   });
 }
@@ -342,8 +346,9 @@ uint64_t Executor::execute_nested_plan(const Execution& caller, RoleId role_id, 
     return plan.is_simple ? execute_operation(execution, {}, sink)
                           : execute_compound_statement(execution, {}, sink);
   };
-  return complete_statement(plan, run, context, invocation,
-                            [&] { return run_authorized(plan, role_id, run, run_nested_statement); });
+  return complete_statement(plan, run, context, invocation, [&] {
+    return run_authorized(plan, run, context, invocation, run_nested_statement);
+  });
 }
 
 BlockKind Executor::precompute_block(const Plan& plan, ByteSpan parameters, ExecutionContext context,

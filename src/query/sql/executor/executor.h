@@ -84,6 +84,10 @@ class Executor {
                          ExecutionContext& context, Invocation invocation, RowSink& sink);
   void enforce_references(const RunContext& run, ExecutionContext& context, Invocation invocation,
                           absl::FunctionRef<void(ReferenceEnforcer&)> use_enforcer);
+  // Every statement of a client or a routine passes through here. Those that enforce a foreign key do not.
+  template <typename RunStatement>
+  uint64_t run_authorized(const Plan& plan, const RunContext& run, ExecutionContext& context,
+                          Invocation invocation, const RunStatement& run_plan);
   // Calls `run_plan`, processes the events that it has left, and returns its row count.
   template <typename RunPlan>
   uint64_t complete_statement(const Plan& plan, const RunContext& run, ExecutionContext& context,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "query/sql/catalog/catalog.h"
 #include "query/sql/table/partition_bounds.h"
 #include "query/sql/types/text.h"
 #include "query/sql/types/value_codec.h"
@@ -43,14 +44,52 @@ ReferenceEnforcer::ReferenceEnforcer(ExecutionBuffers& buffers, const RunContext
   buffers.used_reference_plans.clear();
 }
 
-const Table* ReferenceEnforcer::find_table(const std::string& name) {
+const Table* ReferenceEnforcer::find_optional_table(const std::string& name) {
   for (const auto& table : tables_) {
     if (table->name == name) return table.get();
   }
   std::shared_ptr<const Table> table = buffers_.reference_plans->find_table(name, run_);
-  if (table != nullptr) return tables_.emplace_back(std::move(table)).get();
-  if (run_.control.is_incomplete()) return nullptr;
+  return table == nullptr ? nullptr : tables_.emplace_back(std::move(table)).get();
+}
+
+const Table* ReferenceEnforcer::find_table(const std::string& name) {
+  const Table* table = find_optional_table(name);
+  if (table != nullptr || run_.control.is_incomplete()) return table;
   throw_error(sqlstate::kDataCorrupted, "the table \"{}\" of a foreign key does not exist", name);
+}
+
+const Table* ReferenceEnforcer::find_child_table(const DeferredCheck& check) {
+  const Table* table = find_optional_table(check.child_table);
+  if (table != nullptr && table->tree == check.child_tree) return table;
+  if (!table_names_) {
+    table_names_.emplace();
+    buffers_.store.attach_run(run_);
+    for (TableRecord& record : list_tables(buffers_.store))
+      table_names_->emplace(record.tree.stamp, std::move(record.definition.name));
+  }
+  const auto name = table_names_->find(check.child_tree.stamp);
+  return name == table_names_->end() ? nullptr : find_table(name->second);
+}
+
+std::optional<Reference> ReferenceEnforcer::find_reference(const DeferredCheck& check) {
+  const Table* child = find_child_table(check);
+  if (child == nullptr) return std::nullopt;
+  std::optional<Reference> reference;
+  for (const ForeignKey& key : child->foreign_keys) {
+    if (key.columns != check.columns || key.parent_columns != check.parent_columns) continue;
+    const Table* parent = find_table(key.parent_table);
+    // Of several foreign keys with the same meaning, the name selects one.
+    if (parent != nullptr && parent->tree == check.parent_tree && (!reference || key.name == check.key_name))
+      reference.emplace(Reference{*child, key, *parent});
+  }
+  return reference;
+}
+
+ReferenceEnforcer::KeyValues ReferenceEnforcer::decode_key(const Reference& reference,
+                                                           const DeferredCheck& check) {
+  const Table& table = check.is_parent_change ? reference.parent : reference.child;
+  const std::vector<size_t>& columns = check.is_parent_change ? check.parent_columns : check.columns;
+  return {table, columns, decode_columns(table, columns, check.values)};
 }
 
 void ReferenceEnforcer::process_events(const Plan& statement_plan) {
@@ -72,15 +111,19 @@ void ReferenceEnforcer::process_events(const Plan& statement_plan) {
 }
 
 void ReferenceEnforcer::run_deferred_check(const DeferredCheck& check, bool can_defer) {
-  const Table* child = find_table(check.child_table);
-  if (child == nullptr) return;
-  const auto key = std::ranges::find(child->foreign_keys, check.key_name, &ForeignKey::name);
-  const Table* parent = key == child->foreign_keys.end() ? nullptr : find_table(key->parent_table);
-  if (parent == nullptr) return;
-  const Table& table = check.is_parent_change ? *parent : *child;
-  const std::vector<size_t>& columns = check.is_parent_change ? key->parent_columns : key->columns;
-  check_key({*child, *key, *parent}, {table, columns, decode_columns(table, columns, check.values)},
-            check.is_parent_change, can_defer);
+  if (const std::optional<Reference> reference = find_reference(check))
+    return check_key(*reference, decode_key(*reference, check), check.is_parent_change, can_defer);
+  if (check.last_violation != nullptr) throw SqlError(*check.last_violation);
+}
+
+void ReferenceEnforcer::record_violation(DeferredCheck& check) {
+  const std::optional<Reference> reference = find_reference(check);
+  if (!reference) return;
+  const KeyValues key = decode_key(*reference, check);
+  const std::optional<SqlError> violation = lacks_parent_row(*reference, key)
+                                                ? find_violation(*reference, key, check.is_parent_change)
+                                                : std::nullopt;
+  check.last_violation = violation ? std::make_shared<const SqlError>(*violation) : nullptr;
 }
 
 void ReferenceEnforcer::process_parent_change(const ReferenceEvent& event) {
@@ -132,14 +175,17 @@ void ReferenceEnforcer::apply_action(const Reference& reference, const KeyValues
   if (action == ReferentialAction::kSetDefault) check_key(reference, old_key, true, false);
 }
 
-void ReferenceEnforcer::check_key(const Reference& reference, const KeyValues& key, bool is_parent_change,
-                                  bool can_defer) {
+bool ReferenceEnforcer::lacks_parent_row(const Reference& reference, const KeyValues& key) {
   run_.control.count_work(1);
   buffers_.store.attach_run(run_);
   // A missing page of the parent must not start a scan of the child.
-  if (has_parent_row(buffers_.store, reference.parent, reference.key, key.values) ||
-      run_.control.is_incomplete())
-    return;
+  return !has_parent_row(buffers_.store, reference.parent, reference.key, key.values) &&
+         !run_.control.is_incomplete();
+}
+
+void ReferenceEnforcer::check_key(const Reference& reference, const KeyValues& key, bool is_parent_change,
+                                  bool can_defer) {
+  if (!lacks_parent_row(reference, key)) return;
   if (!modes_) modes_ = ConstraintModes::decode_modes(context_.constraint_modes);
   // A later batch of a COPY may have the parent row.
   const bool is_deferred = modes_->is_key_deferred(reference.child, reference.key) ||
@@ -147,20 +193,27 @@ void ReferenceEnforcer::check_key(const Reference& reference, const KeyValues& k
                                          are_parent_and_partition(reference.child, reference.parent)));
   if (!can_defer || !is_deferred) return require_no_child(reference, key, is_parent_change);
   if (context_.deferred_checks == nullptr) return;
-  context_.deferred_checks->push_back(
-      {reference.child.name, reference.key.name, key.encode_values(), is_parent_change});
+  context_.deferred_checks->push_back({reference.child.name, reference.key.name, reference.child.tree,
+                                       reference.parent.tree, reference.key.columns,
+                                       reference.key.parent_columns, key.encode_values(), is_parent_change});
   check_work_memory(context_.deferred_checks->size() * sizeof(DeferredCheck),
                     "the deferred foreign key checks");
 }
 
-void ReferenceEnforcer::require_no_child(const Reference& reference, const KeyValues& key,
-                                         bool is_parent_change) {
+std::optional<SqlError> ReferenceEnforcer::find_violation(const Reference& reference, const KeyValues& key,
+                                                          bool is_parent_change) {
   if (run_on_children(reference, "SELECT 1 FROM " + quote_table_name(reference.child), key, nullptr,
                       "LIMIT 1") == 0 ||
       run_.control.is_incomplete())
-    return;
-  throw is_parent_change ? make_remaining_child_error(reference, key.values, context_.time_zone)
-                         : make_missing_parent_error(reference, key.values, context_.time_zone);
+    return std::nullopt;
+  return is_parent_change ? make_remaining_child_error(reference, key.values, context_.time_zone)
+                          : make_missing_parent_error(reference, key.values, context_.time_zone);
+}
+
+void ReferenceEnforcer::require_no_child(const Reference& reference, const KeyValues& key,
+                                         bool is_parent_change) {
+  if (std::optional<SqlError> violation = find_violation(reference, key, is_parent_change))
+    throw SqlError(std::move(*violation));
 }
 
 uint64_t ReferenceEnforcer::run_on_children(const Reference& reference, std::string_view command,

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "query/sql/catalog/constraint_modes.h"
+#include "query/sql/executor/deferred_check.h"
 #include "query/sql/executor/execution.h"
 #include "query/sql/table/foreign_key.h"
 
@@ -20,6 +23,8 @@ class ReferenceEnforcer {
   void process_events(const Plan& statement_plan);
   // With `can_defer`, a violated key that is still deferred returns to ExecutionContext::deferred_checks.
   void run_deferred_check(const DeferredCheck& check, bool can_defer);
+  // Sets DeferredCheck::last_violation, before a schema change.
+  void record_violation(DeferredCheck& check);
 
  private:
   // The values of a key, with the types of the side that has changed.
@@ -31,11 +36,22 @@ class ReferenceEnforcer {
     std::vector<Value> values;
   };
 
+  [[nodiscard]] const Table* find_optional_table(const std::string& name);
+  // nullptr only if a page is missing.
   [[nodiscard]] const Table* find_table(const std::string& name);
+  // These two follow a rename, and find nothing after a drop or a rewrite.
+  [[nodiscard]] const Table* find_child_table(const DeferredCheck& check);
+  [[nodiscard]] std::optional<Reference> find_reference(const DeferredCheck& check);
+  // The result borrows from both arguments.
+  [[nodiscard]] static KeyValues decode_key(const Reference& reference, const DeferredCheck& check);
   void process_parent_change(const ReferenceEvent& event);
   // `new_key` is nullptr for a deleted row.
   void apply_action(const Reference& reference, const KeyValues& old_key, const KeyValues* new_key);
   void check_key(const Reference& reference, const KeyValues& key, bool is_parent_change, bool can_defer);
+  [[nodiscard]] bool lacks_parent_row(const Reference& reference, const KeyValues& key);
+  // The error for a child row that has `key`.
+  [[nodiscard]] std::optional<SqlError> find_violation(const Reference& reference, const KeyValues& key,
+                                                       bool is_parent_change);
   void require_no_child(const Reference& reference, const KeyValues& key, bool is_parent_change);
   // Runs `command` WHERE the child has `key`, followed by `suffix`. The parameters of `new_key` come second.
   uint64_t run_on_children(const Reference& reference, std::string_view command, const KeyValues& key,
@@ -49,6 +65,7 @@ class ReferenceEnforcer {
   bool is_copy_ = false;
   std::optional<ConstraintModes> modes_;  // Decoded at the first missing parent row.
   std::vector<std::shared_ptr<const Table>> tables_;
+  std::optional<absl::flat_hash_map<uint64_t, std::string>> table_names_;  // By the stamp of the tree.
 };
 
 }  // namespace redoguard::sql

@@ -17,6 +17,7 @@
 
 namespace redoguard::sql {
 
+struct DeferredCheck;
 class LockDecisions;
 class PlacementStamps;
 
@@ -66,14 +67,6 @@ class ExternalEvaluator {
  public:
   virtual ~ExternalEvaluator() = default;
   virtual Value evaluate_external(const Expression& expression, const Evaluator& evaluator) = 0;
-};
-
-// A key of a deferred foreign key that had no parent row at the end of a statement.
-struct DeferredCheck {
-  std::string child_table;
-  std::string key_name;
-  Bytes values;
-  bool is_parent_change = false;  // The values then have the types of the parent's columns.
 };
 
 // One per execution of a transaction. Equal contexts, statements and pages give equal results.

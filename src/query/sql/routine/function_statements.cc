@@ -156,21 +156,6 @@ auto find_overload(std::vector<FunctionRecord>& overloads, const FunctionRecord&
   });
 }
 
-// Sets `object` and its `overloads`.
-auto find_named_overload(SchemaStatement& statement, const PgQuery__ObjectWithArgs& node,
-                         std::optional<CatalogObject>& object, std::vector<FunctionRecord>& overloads) {
-  const QualifiedName name = get_qualified_name({node.objname, node.n_objname});
-  object = statement.catalog.find_object(ObjectKind::kFunction, name);
-  if (object) overloads = decode_overloads(*object);
-  if (node.args_unspecified != 0 && overloads.size() > 1)
-    throw_error(sqlstate::kAmbiguousFunction, "function name \"{}\" is not unique", name.name);
-  FunctionRecord named;
-  std::vector<ObjectName> dependencies;
-  for (size_t index = 0; object && index < node.n_objargs; ++index)
-    named.parameters.push_back(resolve_parameter(statement, *node.objargs[index]->type_name, dependencies));
-  return node.args_unspecified != 0 ? overloads.begin() : find_overload(overloads, named);
-}
-
 void store_overloads(TreeStore& store, CatalogObject& object, const std::vector<FunctionRecord>& overloads) {
   object.definition = encode_record(overloads);
   object.dependencies.clear();
@@ -195,24 +180,6 @@ void check_replaced_parameters(const FunctionRecord& replaced, const FunctionRec
       throw_error(sqlstate::kInvalidFunctionDefinition,
                   "cannot remove parameter defaults from existing function");
   }
-}
-
-// Returns whether no overload remains.
-bool remove_overload(SchemaStatement& statement, const PgQuery__ObjectWithArgs& node, bool is_conditional,
-                     std::optional<CatalogObject>& object) {
-  const QualifiedName name = get_qualified_name({node.objname, node.n_objname});
-  std::vector<FunctionRecord> overloads;
-  const auto overload = find_named_overload(statement, node, object, overloads);
-  if (overload == overloads.end()) {
-    statement.fail_or_skip(is_conditional, sqlstate::kUndefinedFunction,
-                           fmt::format("function {} does not exist", name.name));
-    return false;
-  }
-  overloads.erase(overload);
-  if (overloads.empty()) return true;
-  check_no_dependent_objects(statement.store, object->name, "dropping one overload");
-  store_overloads(statement.store, *object, overloads);
-  return false;
 }
 
 }  // namespace
@@ -272,19 +239,62 @@ void create_function(SchemaStatement& statement, const PgQuery__CreateFunctionSt
 
 std::optional<Securable> find_function_securable(SchemaStatement& statement,
                                                  const PgQuery__ObjectWithArgs& node) {
-  std::optional<CatalogObject> object;
-  std::vector<FunctionRecord> overloads;
-  const auto overload = find_named_overload(statement, node, object, overloads);
+  const QualifiedName name = get_qualified_name({node.objname, node.n_objname});
+  const std::optional<CatalogObject> object = statement.catalog.find_object(ObjectKind::kFunction, name);
+  if (!object) return std::nullopt;
+  std::vector<FunctionRecord> overloads = decode_overloads(*object);
+  if (node.args_unspecified != 0 && overloads.size() > 1)
+    throw_error(sqlstate::kAmbiguousFunction, "function name \"{}\" is not unique", name.name);
+  FunctionRecord named;
+  std::vector<ObjectName> dependencies;
+  for (const Node* argument : NodeList(node.objargs, node.n_objargs))
+    named.parameters.push_back(resolve_parameter(statement, *argument->type_name, dependencies));
+  const auto overload = node.args_unspecified != 0 ? overloads.begin() : find_overload(overloads, named);
   if (overload == overloads.end()) return std::nullopt;
   return make_function_securable(object->name.name, *overload);
 }
 
-void drop_functions(SchemaStatement& statement, const PgQuery__DropStmt& node) {
-  for (const Node* item : NodeList(node.objects, node.n_objects)) {
-    std::optional<CatalogObject> object;
-    if (remove_overload(statement, *item->object_with_args, node.missing_ok != 0, object))
-      drop_objects(statement, {object->name}, node.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE);
+std::optional<Securable> resolve_function(SchemaStatement& statement, const PgQuery__ObjectWithArgs& node,
+                                          bool is_conditional) {
+  std::optional<Securable> function = find_function_securable(statement, node);
+  if (!function) {
+    statement.fail_or_skip(
+        is_conditional, sqlstate::kUndefinedFunction,
+        fmt::format("function {} does not exist", get_string(*node.objname[node.n_objname - 1])));
   }
+  return function;
+}
+
+std::vector<ObjectName> remove_overloads(SchemaStatement& statement, const std::set<Securable>& functions) {
+  std::set<QualifiedName> names;
+  for (const Securable& function : functions) names.insert(function.name);
+  std::vector<ObjectName> emptied_names;
+  for (const QualifiedName& name : names) {
+    std::optional<CatalogObject> object = statement.catalog.find_object(ObjectKind::kFunction, name);
+    if (!object) continue;  // A page is missing.
+    std::vector<FunctionRecord> overloads = decode_overloads(*object);
+    std::erase_if(overloads, [&](const FunctionRecord& record) {
+      return functions.contains(make_function_securable(name, record));
+    });
+    if (overloads.empty()) {
+      emptied_names.push_back(object->name);
+      continue;
+    }
+    check_no_dependent_objects(statement.store, object->name, "dropping one overload");
+    store_overloads(statement.store, *object, overloads);
+  }
+  return emptied_names;
+}
+
+void drop_functions(SchemaStatement& statement, const PgQuery__DropStmt& node) {
+  // All names are resolved before the first change, as they were for the authorization.
+  std::set<Securable> functions;
+  for (const Node* item : NodeList(node.objects, node.n_objects)) {
+    if (auto function = resolve_function(statement, *item->object_with_args, node.missing_ok != 0))
+      functions.insert(std::move(*function));
+  }
+  drop_objects(statement, remove_overloads(statement, functions),
+               node.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE);
 }
 
 }  // namespace redoguard::sql

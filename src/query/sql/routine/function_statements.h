@@ -2,6 +2,8 @@
 
 // The statements that define functions and views. They throw SqlError.
 
+#include <set>
+
 #include "query/sql/access/securable.h"
 #include "query/sql/catalog/schema_statement.h"
 
@@ -26,6 +28,12 @@ void drop_functions(SchemaStatement& statement, const PgQuery__DropStmt& node);
 // nullopt if there is no such overload.
 [[nodiscard]] std::optional<Securable> find_function_securable(SchemaStatement& statement,
                                                                const PgQuery__ObjectWithArgs& node);
+// Throws 42883 if there is no such overload, or with `is_conditional` reports a notice and returns nullopt.
+std::optional<Securable> resolve_function(SchemaStatement& statement, const PgQuery__ObjectWithArgs& node,
+                                          bool is_conditional = false);
+// Removes each of `functions` whose name keeps another overload. Returns the other names, for drop_objects.
+[[nodiscard]] std::vector<ObjectName> remove_overloads(SchemaStatement& statement,
+                                                       const std::set<Securable>& functions);
 
 // In view_statements.cc.
 void create_view(SchemaStatement& statement, const PgQuery__ViewStmt& node);

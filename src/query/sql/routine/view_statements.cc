@@ -87,12 +87,15 @@ void create_view(SchemaStatement& statement, const PgQuery__ViewStmt& node) {
       throw_error(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once", columns[index].name);
     view.column_names.push_back(columns[index].name);
   }
-  if (const std::optional<ObjectName> existing = statement.catalog.find_relation(name)) {
-    if (node.replace == 0)
+  if (statement.catalog.is_relation_name_used(name)) {
+    const std::optional<ObjectName> existing = statement.catalog.find_relation(name);
+    if (node.replace == 0 || !existing)
       throw_error(sqlstate::kDuplicateTable, "relation \"{}\" already exists", name.name);
     if (existing->kind != ObjectKind::kView)
       throw_error(sqlstate::kWrongObjectType, "\"{}\" is not a view", name.name);
     check_replacement(statement, name, columns);
+  } else if (statement.catalog.is_object_name_used(ObjectKind::kEnum, name)) {
+    throw_error(sqlstate::kDuplicateObject, "type \"{}\" already exists", name.name);
   }
   view.query = add_query_literal_offsets(
       view.query, statement.context,
