@@ -38,6 +38,8 @@ QueryState::QueryState(Execution& execution)
     loaders_.emplace_back(execution.buffers.large_values, used.table->tree);
     changed_rows_.push_back(used.retains_changed_rows ? std::make_unique<ChangedRows>() : nullptr);
   }
+  // A register that a wrong plan reads before it is written must not have the value of an earlier statement.
+  std::ranges::fill(execution.get_registers({0, execution.body.register_count}), Value());
   execution.query = this;
   execution.context.external_evaluator = this;
 }

@@ -8,7 +8,6 @@
 namespace redoguard::sql {
 namespace {
 
-// A value without bytes is copied as an integer.
 enum class ValueTag : char { kNull, kShortInteger, kInteger, kBytes, kLazy };
 
 template <typename T>
@@ -46,7 +45,7 @@ Value detach_value(Value value, Arena& arena) {
 
 void append_row_value(Execution& execution, Value value, Bytes& row) {
   if (value.is_null()) return row.push_back(static_cast<char>(ValueTag::kNull));
-  if (value.get_size() == 0) {
+  if (value.is_integer()) {
     const int64_t integer = value.get_integer();
     if (integer != static_cast<int32_t>(integer)) return append_tagged(ValueTag::kInteger, integer, row);
     return append_tagged(ValueTag::kShortInteger, static_cast<int32_t>(integer), row);

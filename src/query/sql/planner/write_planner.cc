@@ -70,25 +70,48 @@ void plan_insert(Planner& planner, InsertPlan& insert, std::optional<Query>& que
         planner.make_node(MaterializeNode{{outputs.begin(), outputs.end()}}, std::move(*insert.input));
 }
 
-// Computes the key and the new values of all rows before the first one changes.
+// Computes `values`, which are prepared, for each row of `query` before the first row changes, and replaces each
+// by a reference to its register in `results`. `saved` has the other registers that the write reads.
+PlanNode plan_write_input(Planner& planner, Query& query, std::span<Expression* const> values,
+                          RegisterRange results, RegisterSet saved) {
+  ProjectNode projection{.first_register = results.begin};
+  RegisterSet required = saved;
+  for (Expression* value : values) {
+    const size_t index = results.begin + projection.values.size();
+    add_registers(*value, required);
+    saved.insert(index);
+    projection.values.push_back(
+        std::exchange(*value, make_reference(ExpressionKind::kColumn, value->type, index)));
+  }
+  std::erase_if(required, [results](size_t index) { return results.contains(index); });
+  PlanNode node =
+      planner.make_node(std::move(projection), plan_from_clause(planner, query, std::move(required)).root);
+  return planner.make_node(MaterializeNode{{saved.begin(), saved.end()}}, std::move(node));
+}
+
 void plan_modified_rows(Planner& planner, ModifyPlan& modify, Query& query) {
   const RegisterRange target_columns = query.sources[0].columns;
   modify.row_key_register = *query.sources[0].row_key_register;
   RegisterSet saved{modify.row_key_register};
   for (const Expression& expression : modify.target.returning) add_registers(expression, saved);
   std::erase_if(saved, [&](size_t index) { return target_columns.contains(index); });
-  RegisterSet required = saved;
-  ProjectNode projection{.first_register = planner.binder.get_register_count()};
-  for (size_t position = 0; modify.update && position < modify.update->assignments.size(); ++position) {
-    Expression& value = modify.update->assignments[position].second;
-    const size_t value_register = *saved.insert(planner.binder.allocate_registers(1).begin).first;
-    projection.values.push_back(
-        std::exchange(value, make_reference(ExpressionKind::kColumn, value.type, value_register)));
-    add_registers(projection.values.back(), required);
+  std::vector<Expression*> values;
+  for (size_t position = 0; modify.update && position < modify.update->assignments.size(); ++position)
+    values.push_back(&modify.update->assignments[position].second);
+  modify.input = plan_write_input(planner, query, values, planner.binder.allocate_registers(values.size()),
+                                  std::move(saved));
+}
+
+std::vector<Expression*> list_action_values(MergeAction& action) {
+  std::vector<Expression*> values;
+  if (action.update) {
+    for (auto& [column_index, value] : action.update->assignments) values.push_back(&value);
+  } else if (action.insert) {
+    for (std::optional<Expression>& value : action.insert->rows[0]) {
+      if (value) values.push_back(&*value);
+    }
   }
-  PlanNode node =
-      planner.make_node(std::move(projection), plan_from_clause(planner, query, std::move(required)).root);
-  modify.input = planner.make_node(MaterializeNode{{saved.begin(), saved.end()}}, std::move(node));
+  return values;
 }
 
 // The index of the first action whose condition holds. It is NULL if there is none, or if that does nothing.
@@ -119,40 +142,27 @@ Expression plan_action_choice(Planner& planner, ModifyPlan& merge) {
 void plan_merge(Planner& planner, ModifyPlan& merge, Query& query) {
   if (planner.body.tables[merge.target.table_index].retains_changed_rows)
     throw_unsupported("MERGE with a WITH query that writes, and another use of its target table");
-  merge.action_register = planner.binder.allocate_registers(1).begin;
-  const Expression action_index =
-      make_reference(ExpressionKind::kColumn, {TypeId::kBigint}, merge.action_register);
-  ProjectNode projection{.first_register = merge.action_register};
-  projection.values.push_back(plan_action_choice(planner, merge));
-  RegisterSet saved{merge.row_key_register, merge.action_register};
+  size_t value_count = 1;
+  for (MergeAction& action : merge.merge_actions) value_count += list_action_values(action).size();
+  const RegisterRange results = planner.binder.allocate_registers(value_count);
+  merge.action_register = results.begin;
+  Expression action_choice = plan_action_choice(planner, merge);
+  std::vector<Expression*> values{&action_choice};
   for (int64_t index = 0; MergeAction & action : merge.merge_actions) {
     const Expression is_chosen =
         make_operation(ExpressionKind::kComparison, {TypeId::kBoolean},
-                       {action_index, make_constant({TypeId::kBigint}, Value::make_integer(index++))},
+                       {make_reference(ExpressionKind::kColumn, {TypeId::kBigint}, merge.action_register),
+                        make_constant({TypeId::kBigint}, Value::make_integer(index++))},
                        TypeId::kBigint, kEqual);
-    const auto project_value = [&](Expression& value) {
-      prepare_value(planner, value);
-      const size_t value_register = *saved.insert(planner.binder.allocate_registers(1).begin).first;
-      const Type type = value.type;
-      Expression result = std::exchange(value, make_reference(ExpressionKind::kColumn, type, value_register));
-      projection.values.push_back(
-          make_operation(ExpressionKind::kCase, type, make_list(is_chosen, std::move(result), Expression{})));
-    };
-    if (action.update) {
-      for (auto& [column_index, value] : action.update->assignments) project_value(value);
-    } else if (action.insert) {
-      for (std::optional<Expression>& value : action.insert->rows[0]) {
-        if (value) project_value(*value);
-      }
-      plan_defaults(planner, *action.insert);
+    for (Expression* value : list_action_values(action)) {
+      prepare_value(planner, *value);
+      const Type type = value->type;
+      *value = make_operation(ExpressionKind::kCase, type, make_list(is_chosen, std::move(*value), Expression{}));
+      values.push_back(value);
     }
+    if (action.insert) plan_defaults(planner, *action.insert);
   }
-  RegisterSet required{merge.row_key_register};
-  for (const Expression& value : projection.values) add_registers(value, required);
-  required.erase(merge.action_register);
-  PlanNode node =
-      planner.make_node(std::move(projection), plan_from_clause(planner, query, std::move(required)).root);
-  merge.input = planner.make_node(MaterializeNode{{saved.begin(), saved.end()}}, std::move(node));
+  merge.input = plan_write_input(planner, query, values, results, {merge.row_key_register});
 }
 
 void plan_modification(Planner& planner, ModifyPlan& modify, Query& query) {

@@ -9,6 +9,8 @@
 namespace redoguard::sql {
 namespace {
 
+constexpr std::string_view kInternalError = "XX000";
+
 bool is_padded(Type type) { return type.id == TypeId::kChar && type.modifier >= 0; }
 size_t get_bitmap_column_count(const Table& table) { return table.columns.size() - table.added_column_count; }
 
@@ -23,6 +25,35 @@ int64_t load_integer(ByteSpan bytes) {
   if (bytes.size() == 8) return load_unaligned<int64_t>(bytes.data());
   if (bytes.size() == 4) return load_unaligned<int32_t>(bytes.data());
   return bytes.size() == 2 ? load_unaligned<int16_t>(bytes.data()) : static_cast<uint8_t>(bytes[0]);
+}
+
+// Whether `value`, which is not NULL, has the representation of `type`. Loads no bytes.
+bool has_representation(TypeId type, Value value) {
+  if (is_stored_as_integer(type)) {
+    const size_t unused_bit_count = 64 - 8 * get_integer_size(type);
+    const int64_t integer = value.get_integer();
+    return value.is_integer() &&
+           (type == TypeId::kBoolean ? integer == 0 || integer == 1
+                                     : integer << unused_bit_count >> unused_bit_count == integer);
+  }
+  if (value.is_integer()) return false;
+  if (is_float_type(type)) return value.get_size() == sizeof(float) || value.get_size() == sizeof(double);
+  return (type != TypeId::kUuid && type != TypeId::kInterval) ||
+         std::cmp_equal(value.get_size(), get_type_length(type));
+}
+
+[[noreturn]] void throw_wrong_representation(const Table& table, const Column& column, Value value) {
+  throw_error(kInternalError,
+              R"(the value for column "{}" of relation "{}" is not of type {}: is_integer={} size={})",
+              column.name, table.get_local_name(), get_type_name(column.type.id), value.is_integer(),
+              value.get_size());
+}
+
+// A wrong plan must fail its statement, because every site would store the malformed row.
+void check_column_value(const Table& table, size_t index, Value value) {
+  const Column& column = table.columns[index];
+  if (!value.is_null() && !has_representation(column.type.id, value)) [[unlikely]]
+    throw_wrong_representation(table, column, value);
 }
 
 enum class ColumnState : uint8_t { kStored, kNull, kInitial };
@@ -90,8 +121,10 @@ void check_key_size(ByteSpan key, std::string_view index_name) {
 
 void encode_row_key(const Table& table, const Value* row, Bytes& key) {
   key.clear();
-  for (const size_t index : table.key_columns)
+  for (const size_t index : table.key_columns) {
+    check_column_value(table, index, row[index]);
     append_key_value(table.columns[index].type.id, row[index], key);
+  }
   check_key_size(key, table.key_name);
 }
 
@@ -109,6 +142,7 @@ void encode_row_value(const Table& table, const Value* row, Bytes& value, Bytes*
   for (size_t index = 0; index < table.columns.size(); ++index) {
     const Column& column = table.columns[index];
     if (!column.is_in_value) continue;
+    check_column_value(table, index, row[index]);
     if (index >= bitmap_column_count) value.push_back(row[index].is_null() ? 1 : 0);
     if (row[index].is_null()) {
       if (index < bitmap_column_count)
@@ -139,6 +173,7 @@ bool overwrite_integer_columns(const Table& table, std::span<const size_t> colum
       if (states.seek_value(table, next_index, input)) skip_column(table.columns[next_index].type.id, input);
     }
     if (!states.seek_value(table, next_index++, input) || row[index].is_null()) return false;
+    check_column_value(table, index, row[index]);
     const ByteSpan old_bytes = take_bytes(input, get_integer_size(table.columns[index].type.id));
     const int64_t integer = row[index].get_integer();
     std::memcpy(value.data() + (old_bytes.data() - value.data()), &integer, old_bytes.size());

@@ -1,6 +1,7 @@
 #pragma once
 
 // Rows as tree keys and values; README.md has the format. `row` has one value per column of the table.
+// The encoding functions throw XX000 for a value that does not have the representation of its column's type.
 
 #include "query/sql/table/table.h"
 #include "query/sql/types/column_codec.h"

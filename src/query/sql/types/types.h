@@ -133,6 +133,7 @@ class Value {
     Value value;
     value.integer_ = integer;
     value.is_null_ = false;
+    value.is_integer_ = true;
     return value;
   }
   [[nodiscard]] static Value make_boolean(bool boolean) { return make_integer(boolean ? 1 : 0); }
@@ -154,6 +155,7 @@ class Value {
   }
 
   [[nodiscard]] bool is_null() const { return is_null_; }
+  [[nodiscard]] bool is_integer() const { return is_integer_; }
   [[nodiscard]] bool is_true() const { return !is_null_ && integer_ != 0; }
   [[nodiscard]] bool is_false() const { return !is_null_ && integer_ == 0; }
   [[nodiscard]] int64_t get_integer() const { return integer_; }
@@ -175,6 +177,7 @@ class Value {
   uint32_t size_ = 0;
   bool is_null_ = true;
   bool is_lazy_ = false;
+  bool is_integer_ = false;
 };
 
 }  // namespace redoguard::sql
