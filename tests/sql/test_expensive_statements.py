@@ -57,3 +57,25 @@ def test_statement_timeout_ends_the_conversion_of_parameters(connection):
     array = "{" + "2025-01-01 12:00 America/New_York," * 30_000 + "invalid}"
     result = connection.pgconn.exec_prepared(b"find_time", [array.encode()])
     assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"57014"
+
+
+@pytest.mark.parametrize("statement", ["SELECT fibonacci(60)", "UPDATE t SET amount = fibonacci(60)"])
+def test_statement_timeout_ends_a_recursion_without_a_loop(connection, statement):
+    connection.execute(
+        "CREATE FUNCTION fibonacci(n int) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN "
+        "IF n < 2 THEN RETURN n; END IF; RETURN fibonacci(n - 1) + fibonacci(n - 2); END $$"
+    )
+    connection.execute("SET statement_timeout = 200")
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        connection.execute(statement)
+
+
+@pytest.mark.parametrize("write", ["", "UPDATE t SET amount = 1;"], ids=["read", "write"])
+def test_notices_of_a_statement_are_limited(connection, write):
+    connection.execute(
+        f"CREATE FUNCTION log_documents() RETURNS void LANGUAGE plpgsql AS $$ BEGIN {write} "
+        "FOR n IN 1..100 LOOP RAISE NOTICE USING MESSAGE = repeat('x', 1000000); END LOOP; END $$"
+    )
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+        connection.execute("SELECT log_documents()")
+    assert connection.execute("SELECT amount FROM t").fetchall() == [(0,)]

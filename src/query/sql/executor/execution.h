@@ -111,6 +111,8 @@ class Execution : public WorkMeter {
   void record_unique_key(const Table& table, const TreeId& tree, ByteSpan key, UniqueKeyAccess access) const {
     if (context.lock_observer != nullptr) context.lock_observer->record_unique_key(table, tree, key, access);
   }
+  // Of the computed values that it holds.
+  [[nodiscard]] size_t get_arena_size() const;
   [[nodiscard]] bool reads_csv() const { return plan.kind == StatementKind::kCopyFrom && body.copy.is_csv; }
 
   const Plan& plan;
@@ -122,7 +124,9 @@ class Execution : public WorkMeter {
   bool is_in_trial = false;           // Its writes and notices will be discarded.
   bool is_firing_trigger = false;
   bool has_finished_writes = false;  // It only fires the AFTER triggers of its plan.
-  QueryState* query = nullptr;       // These two are nullptr in a simple plan.
+  // While it calls a routine: the values and variables of that call and of all enclosing ones.
+  size_t call_memory_size = 0;
+  QueryState* query = nullptr;  // These two are nullptr in a simple plan.
   RowFrame* frame = nullptr;
   Arena* row_arena = &buffers.row_arena;        // That of `frame`, while there is one.
   std::optional<ByteSpan> precomputed_key;      // From encode_first_key.

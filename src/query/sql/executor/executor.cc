@@ -227,6 +227,12 @@ void Execution::load_row(const Table& table, ByteSpan key, ByteSpan value) const
   decode_row_value(table, value, buffers.row_arena, buffers.large_values, buffers.row.data());
 }
 
+size_t Execution::get_arena_size() const {
+  size_t size = buffers.statement_arena.get_total_size() + buffers.row_arena.get_total_size();
+  for (const std::unique_ptr<RowFrame>& row_frame : buffers.frames) size += row_frame->arena.get_total_size();
+  return size;
+}
+
 ValueLoader& Execution::get_table_loader(size_t table_index) const { return query->get_loader(table_index); }
 
 void Execution::report_work(size_t unit_count) {

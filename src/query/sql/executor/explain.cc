@@ -154,7 +154,7 @@ class PlanPrinter {
   }
 
   void print_node(const PlanNode& node, size_t depth) {
-    execution_.query->check_stack_depth();
+    execution_.check_stack_depth();
     std::string name = std::visit(OperatorNamer{node}, node.operation);
     if (name.empty()) return print_node(node.inputs[0], depth);
     if (execution_.body.explain_mode == ExplainMode::kAnalyze) {

@@ -179,7 +179,7 @@ bool dispatch_operator(const OperatorRun& run) {
 
 bool run_operator(Execution& execution, const PlanNode& node, RowConsumer consume_row) {
   execution.add_cost(WorkMeter::kOperandCost);
-  if (execution.query != nullptr) execution.query->check_stack_depth();
+  execution.check_stack_depth();
   if (execution.query == nullptr || execution.body.explain_mode != ExplainMode::kAnalyze)
     return dispatch_operator({execution, node, consume_row});
   OperatorStatistics& statistics = execution.query->statistics[node.id];

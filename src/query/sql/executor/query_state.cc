@@ -6,13 +6,9 @@
 namespace redoguard::sql {
 namespace {
 
-// The rest of kRequiredStackSize is for the caller and for one expression.
-constexpr size_t kMaxOperatorStackSize = kRequiredStackSize / 4;
 // An Executor keeps this many frames, and this many levels of nested executors, for its next statement.
 constexpr size_t kMaxRetainedFrameCount = 4;
 constexpr size_t kMaxRetainedCallDepth = 4;
-
-uintptr_t get_stack_address() { return reinterpret_cast<uintptr_t>(__builtin_frame_address(0)); }
 
 }  // namespace
 
@@ -31,8 +27,6 @@ QueryState::QueryState(Execution& execution)
       shared_rows(execution.body.shared_queries.size()),
       statistics(execution.body.explain_mode == ExplainMode::kAnalyze ? execution.body.node_count : 0),
       execution_(execution),
-      stack_address_(execution.caller != nullptr ? execution.caller->query->stack_address_
-                                                 : get_stack_address()),
       states_(execution.body.node_count + execution.body.subqueries.size()) {
   for (const PlanTable& used : execution.body.tables) {
     loaders_.emplace_back(execution.buffers.large_values, used.table->tree);
@@ -68,12 +62,6 @@ SystemExecution QueryState::make_system_execution(Arena& arena) {
         [this] { return make_system_execution(*execution_.row_arena).get_search_path(); });
   }
   return {execution_.context, arena, *schema_};
-}
-
-void QueryState::check_stack_depth() const {
-  if (stack_address_ <= get_stack_address() + kMaxOperatorStackSize) return;
-  throw_error(sqlstate::kStatementTooComplex, "the statement needs more than {} KiB of stack",
-              kMaxOperatorStackSize / kKibibyte);
 }
 
 size_t QueryState::add_partition(const Table& partition, size_t parent_index) {

@@ -42,8 +42,6 @@ class QueryState final : ExternalEvaluator {
   QueryState& operator=(const QueryState&) = delete;
   ~QueryState() override;
 
-  // Throws 54001 if the operators have used too much of the stack.
-  void check_stack_depth() const;
   // The partitions that the statement has opened follow PlanBody::tables. Returns the index of `partition`,
   // which must outlive this object. `parent_index` is SIZE_MAX for a table that the statement has created.
   size_t add_partition(const Table& partition, size_t parent_index);
@@ -107,7 +105,6 @@ class QueryState final : ExternalEvaluator {
   Value evaluate_external(const Expression& expression, const Evaluator& evaluator) override;
 
   Execution& execution_;
-  uintptr_t stack_address_;
   std::vector<std::unique_ptr<OpenPartition>> partitions_;
   absl::flat_hash_map<uint64_t, size_t> partition_indexes_;  // By the stamp of the tree.
   absl::InlinedVector<TableValueLoader, 2> loaders_;

@@ -40,6 +40,8 @@ struct InstanceSessions;
 // What only a session can answer. Every method may block and throw.
 class SessionFunctions : public TimeZoneResolver {
  public:
+  // Calls report_notice. Notices are buffered, so it throws 54000 once those of the statement are too large.
+  void add_notice(std::string_view code, std::string_view message);
   // Called whenever the WorkMeter reports; throws to cancel the statement.
   virtual void check_for_interrupt() = 0;
   virtual void report_notice(std::string_view code, std::string_view message) = 0;
@@ -57,6 +59,9 @@ class SessionFunctions : public TimeZoneResolver {
   virtual std::string get_setting(std::string_view name) = 0;  // As SHOW.
   virtual void change_setting(std::string_view name, std::optional<std::string_view> value,
                               bool is_local) = 0;  // As SET.
+
+ private:
+  size_t notice_size_ = 0;
 };
 
 struct Evaluator;
@@ -75,7 +80,7 @@ struct ExecutionContext {
     if (work_meter != nullptr) work_meter->add_cost(cost);
   }
   void report_notice(std::string_view code, std::string_view message) const {
-    if (session != nullptr) session->report_notice(code, message);
+    if (session != nullptr) session->add_notice(code, message);
   }
   [[nodiscard]] TimeZoneResolver* get_zone_resolver() const {
     return session != nullptr ? session : zone_resolver;

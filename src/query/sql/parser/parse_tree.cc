@@ -184,6 +184,8 @@ void blank_block_comments(std::string_view text, std::span<const Token> tokens, 
 ParseTree::ParseTree(std::string_view text) {
   // A token takes about ten times its cost, so that an ordinary statement stays far below a run's work limit.
   constexpr size_t kSetupTokenCount = 8;
+  // A view or a default is parsed while the expression that uses it is bound, so their depths add up.
+  if (const WorkMeter* meter = WorkMeter::find_current()) meter->check_stack_depth();
   add_current_cost(text.size());
   std::string parser_input(text);
   // Unlike PostgreSQL, libpg_query does not continue a string across a line comment.

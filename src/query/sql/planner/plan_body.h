@@ -11,6 +11,8 @@
 
 namespace redoguard::sql {
 
+class RoutineCache;
+
 struct PlannedTrigger {
   const Trigger* trigger = nullptr;
   uint8_t events = 0;  // Those of its events that the write can cause.

@@ -5,6 +5,7 @@
 #include "query/sql/functions/constant_folding.h"
 #include "query/sql/functions/functions.h"
 #include "query/sql/planner/query_planner.h"
+#include "query/sql/routine/routine_cache.h"
 #include "query/sql/table/partition_bounds.h"
 #include "query/sql/table/placement_stamps.h"
 

@@ -70,8 +70,8 @@ void plan_insert(Planner& planner, InsertPlan& insert, std::optional<Query>& que
         planner.make_node(MaterializeNode{{outputs.begin(), outputs.end()}}, std::move(*insert.input));
 }
 
-// Computes `values`, which are prepared, for each row of `query` before the first row changes, and replaces each
-// by a reference to its register in `results`. `saved` has the other registers that the write reads.
+// Computes `values`, which are prepared, for each row of `query` before the first row changes, and replaces
+// each by a reference to its register in `results`. `saved` has the other registers that the write reads.
 PlanNode plan_write_input(Planner& planner, Query& query, std::span<Expression* const> values,
                           RegisterRange results, RegisterSet saved) {
   ProjectNode projection{.first_register = results.begin};
@@ -157,7 +157,8 @@ void plan_merge(Planner& planner, ModifyPlan& merge, Query& query) {
     for (Expression* value : list_action_values(action)) {
       prepare_value(planner, *value);
       const Type type = value->type;
-      *value = make_operation(ExpressionKind::kCase, type, make_list(is_chosen, std::move(*value), Expression{}));
+      *value =
+          make_operation(ExpressionKind::kCase, type, make_list(is_chosen, std::move(*value), Expression{}));
       values.push_back(value);
     }
     if (action.insert) plan_defaults(planner, *action.insert);

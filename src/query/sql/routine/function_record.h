@@ -2,10 +2,6 @@
 
 // Stored functions: their catalog format, and their form in a plan. Functions throw SqlError.
 
-#include <absl/container/flat_hash_map.h>
-
-#include <mutex>
-
 #include "query/sql/access/role_id.h"
 #include "query/sql/functions/catalog_object.h"
 #include "query/sql/parser/parse_tree.h"
@@ -89,22 +85,6 @@ struct RoutineBindings {
   std::vector<Type> result_types;  // The first results are converted to these, unless they are kUnspecified.
   std::vector<EnumType> enum_types;
   bool prefers_columns = false;  // As in an SQL function. Otherwise a name that both have is ambiguous.
-};
-
-struct Plan;
-
-// The plans of the routines that one statement runs, at any depth. Thread-safe, since its Plan is shared.
-struct RoutineCache {
-  struct Entry {
-    std::shared_ptr<const Plan> plan;
-    std::vector<Type> types;  // Of its parameters, and then RoutineBindings::result_types.
-    std::vector<RoutineBindings::Record> records;
-  };
-
-  std::mutex mutex;
-  absl::flat_hash_map<std::pair<uint64_t, size_t>, Entry> entries;  // By function and statement.
-  std::vector<EnumType> enum_types;                                 // Those that a variable can have.
-  size_t memory_size = 0;
 };
 
 }  // namespace redoguard::sql

@@ -9,9 +9,6 @@
 namespace redoguard::sql {
 namespace {
 
-// Of the plans that one RoutineCache keeps.
-constexpr size_t kMaxRoutineCacheSize = 16 * kMebibyte;
-
 class VisitingSink final : public RowSink {
  public:
   VisitingSink(const Plan& plan, RoutineFrame::RowVisitor visit_row) : plan_(plan), visit_row_(visit_row) {}
@@ -44,14 +41,6 @@ void copy_into_field(Value value, RoutineField& field) {
   add_current_cost(WorkMeter::kOperandCost + value.get_size());
   field.storage = std::make_shared<const Bytes>(value.get_bytes());
   field.value = Value::make_bytes(*field.storage);
-}
-
-// Requires the mutex of `cache`.
-void merge_enum_types(std::span<const EnumType> types, RoutineCache& cache) {
-  for (const EnumType& type : types) {
-    std::erase_if(cache.enum_types, [&](const EnumType& other) { return other.oid == type.oid; });
-    cache.enum_types.push_back(type);
-  }
 }
 
 template <typename... Operations>
@@ -196,6 +185,7 @@ RoutineFrame::RoutineFrame(Execution& caller, const StoredFunction& function,
   context.first_step_time.reset();
   context.literal_time_zone.reset();
   caller.add_cost(variables.size() * WorkMeter::kRowCost);
+  charge_memory(0);
   for (size_t index = 0; const FunctionParameter& parameter : function.record.parameters) {
     RoutineValue& variable = variables[index++];
     variable.has_fixed_types = true;
@@ -221,11 +211,9 @@ RoutineField* RoutineFrame::find_field(const VariableReference& reference) {
 
 PlanPointer RoutineFrame::make_plan(const std::string& text, RoutineBindings bindings) {
   bindings.prefers_columns = function_.record.language == "sql";
-  std::unique_lock lock(cache_.mutex);
-  merge_enum_types(caller_.body.enum_types, cache_);
-  if (trigger_table_ != nullptr) merge_enum_types(trigger_table_->enum_types, cache_);
-  bindings.enum_types = cache_.enum_types;
-  lock.unlock();
+  cache_.merge_enum_types(caller_.body.enum_types);
+  if (trigger_table_ != nullptr) cache_.merge_enum_types(trigger_table_->enum_types);
+  bindings.enum_types = cache_.list_enum_types();
   std::vector<TypeId> types;
   types.reserve(bindings.parameters.size());
   for (const RoutineBindings::Parameter& parameter : bindings.parameters) types.push_back(parameter.type.id);
@@ -233,8 +221,7 @@ PlanPointer RoutineFrame::make_plan(const std::string& text, RoutineBindings bin
                                           std::make_shared<const RoutineBindings>(std::move(bindings)));
   if (plan->parameter_types.size() > types.size())
     throw_error(sqlstate::kUndefinedParameter, "there is no parameter ${}", types.size() + 1);
-  lock.lock();
-  merge_enum_types(plan->body->enum_types, cache_);
+  cache_.merge_enum_types(plan->body->enum_types);
   return plan;
 }
 
@@ -252,13 +239,7 @@ PreparedSql RoutineFrame::prepare_sql(const RoutineSql& sql, std::span<const Typ
   std::vector<RoutineBindings::Record> records;
   if (has_whole_record) records = append_whole_records(sql, prepared, types);
   types.insert(types.end(), result_types.begin(), result_types.end());
-  const std::pair key(function_.id, sql.index);
-  std::unique_lock lock(cache_.mutex);
-  const auto found = cache_.entries.find(key);
-  if (found != cache_.entries.end() && std::ranges::equal(found->second.types, types) &&
-      found->second.records == records)
-    prepared.plan = found->second.plan;
-  lock.unlock();
+  prepared.plan = cache_.find_plan({function_.id, sql.index}, types, records);
   if (prepared.plan == nullptr || !is_plan_valid(*prepared.plan, *run))
     prepared.plan = plan_sql(sql, types, prepared.parameters.size(), std::move(records));
   return prepared;
@@ -296,14 +277,8 @@ PlanPointer RoutineFrame::plan_sql(const RoutineSql& sql, std::span<const Type> 
     bindings.parameters.push_back(
         {index < sql.references.size() ? sql.references[index].written_name : "", types[index]});
   PlanPointer plan = make_plan(sql.text, std::move(bindings));
-  if (run->control.is_incomplete()) return plan;
-  const std::lock_guard lock(cache_.mutex);
-  cache_.memory_size += get_own_memory_size(*plan);
-  if (cache_.memory_size > kMaxRoutineCacheSize) {
-    cache_.entries.clear();
-    cache_.memory_size = 0;
-  }
-  cache_.entries[{function_.id, sql.index}] = {plan, {types.begin(), types.end()}, std::move(records)};
+  if (!run->control.is_incomplete())
+    cache_.store_plan({function_.id, sql.index}, {plan, {types.begin(), types.end()}, std::move(records)});
   return plan;
 }
 
@@ -349,8 +324,7 @@ void RoutineFrame::check_permission(const Plan& plan) const {
 
 uint64_t RoutineFrame::run_sql(const PreparedSql& prepared, RowVisitor visit_row) {
   check_permission(*prepared.plan);
-  // The work that a short statement has not reported ends with its meter.
-  caller_.add_cost(4 * WorkMeter::kUnitCost);
+  caller_.add_cost(2 * WorkMeter::kUnitCost);
   VisitingSink sink(*prepared.plan, visit_row);
   return caller_.query->get_nested_executor().execute_nested_plan(
       caller_, function_.record.definer_id.value_or(caller_.role_id), *prepared.plan, prepared.parameters,
@@ -476,7 +450,13 @@ void RoutineFrame::charge_variables() {
     caller_.add_cost(variable.fields.size());
     for (const RoutineField& field : variable.fields) size += field.value.get_size();
   }
-  check_work_memory(size, "the variables of a function");
+  charge_memory(size);
+}
+
+void RoutineFrame::charge_memory(size_t variable_size) {
+  const size_t size = variable_size + caller_.get_arena_size();
+  caller_.call_memory_size = size + (caller_.caller != nullptr ? caller_.caller->call_memory_size : 0);
+  check_work_memory(caller_.call_memory_size, "a function call with its variables and its callers");
   if (!charge_.set_size(size))
     throw_error(sqlstate::kOutOfMemory,
                 "the running statements of this instance need more than {} MiB of memory",

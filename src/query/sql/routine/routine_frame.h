@@ -4,7 +4,7 @@
 
 #include "common/base/memory_budget.h"
 #include "query/sql/executor/execution.h"
-#include "query/sql/routine/function_record.h"
+#include "query/sql/routine/routine_cache.h"
 
 namespace redoguard::sql {
 
@@ -87,6 +87,8 @@ class RoutineFrame {
                                      size_t parameter_count, std::vector<RoutineBindings::Record> records);
   void check_permission(const Plan& plan) const;
   void charge_variables();
+  // Counts this call towards the limits of the outermost statement and of the instance.
+  void charge_memory(size_t variable_size);
 
   Execution& caller_;
   const StoredFunction& function_;

@@ -123,7 +123,7 @@ class RoutineRunner {
 
   Jump run_step(const RoutineStep& step) {
     caller_.add_cost(WorkMeter::kRowCost);
-    caller_.query->check_stack_depth();
+    caller_.check_stack_depth();
     switch (step.kind) {
       case StepKind::kBlock: {
         const Jump jump = step.branches.empty() ? run_steps(step.steps) : run_guarded_block(step);

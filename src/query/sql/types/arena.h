@@ -44,6 +44,7 @@ class Arena {
   // For bytes that another limit than kMaxWorkMemorySize bounds.
   [[nodiscard]] char* allocate_uncounted_bytes(size_t size, size_t alignment = 1) {
     ++allocated_size_;
+    total_size_ += size;
     return static_cast<char*>(resource_.allocate(size + 1, alignment));
   }
 
@@ -62,13 +63,17 @@ class Arena {
   void release_memory() {
     if (allocated_size_ == 0) return;
     resource_.release();
-    allocated_size_ = 0;
+    allocated_size_ = total_size_ = 0;
   }
+
+  // Includes the uncounted bytes.
+  [[nodiscard]] size_t get_total_size() const { return total_size_; }
 
  private:
   std::array<char, 1024> initial_buffer_;
   std::pmr::monotonic_buffer_resource resource_{initial_buffer_.data(), initial_buffer_.size()};
   size_t allocated_size_ = 0;
+  size_t total_size_ = 0;
 };
 
 }  // namespace redoguard::sql

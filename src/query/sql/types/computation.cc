@@ -78,7 +78,7 @@ class ComputationMeter final : public WorkMeter {
  public:
   ComputationMeter(size_t max_cost, HelperTask* helper_task) : task(helper_task), max_cost_(max_cost) {}
 
-  [[nodiscard]] size_t get_total_cost() const { return reported_cost_ + get_pending_cost(); }
+  [[nodiscard]] size_t get_reported_cost() const { return reported_cost_; }
 
   HelperTask* const task;  // nullptr on the calling thread.
 
@@ -144,7 +144,7 @@ bool try_run_inline(absl::FunctionRef<void()> compute) {
   std::exception_ptr error;
   try {
     ComputationMeter meter(kMaxInlineCost, nullptr);
-    const absl::Cleanup read_cost = [&] { cost = meter.get_total_cost(); };
+    const absl::Cleanup read_cost = [&] { cost = meter.get_reported_cost(); };
     compute();
   } catch (const InlineCostExceeded&) {
     return false;
