@@ -10,6 +10,7 @@
 #include "commands/tools/segment_verifier.h"
 #include "commands/tools/snapshot_hold.h"
 #include "commands/tools/stored_data.h"
+#include "query/collector/counter_comparison.h"
 #include "query/collector/reference_scan.h"
 #include "query/sql/table/index_comparison.h"
 #include "query/tree/value_usage.h"
@@ -46,9 +47,10 @@ class ValueVerifier {
       for (const std::string& site : sites_) repair_counts[site] = get_storage_status(site).repair_count;
       records = is_complete ? list_table_records(run) : list_tables_with_values(run);
     });
+    are_records_current_ = true;
     for (const sql::TableRecord& record : records) {
       if (std::ranges::count(progress_.scanned_tree_stamps, record.tree.stamp) == 0)
-        verify_table(sql::build_table(record));
+        verify_table(sql::build_table(record), is_complete);
     }
 
     for (const auto& [site, initial_count] : repair_counts) {
@@ -61,6 +63,12 @@ class ValueVerifier {
       return make_error(ErrorCode::kCorruption, "{} copies of values are damaged or missing{}",
                         damaged_values_.size(),
                         has_unreachable_source_ ? "; an unreachable site may have an intact copy" : "");
+    if (!miscounted_tables_.empty()) {
+      return make_error(ErrorCode::kCorruption,
+                        "the value counters of these tables do not match their rows; copy the rows to a new "
+                        "table and drop the old one: {}",
+                        absl::StrJoin(miscounted_tables_, ", "));
+    }
     if (progress_.value_count != 0) {
       output_ << fmt::format("{} values are intact on {} {}\n", progress_.value_count,
                              sites_.size() > 1 ? "sites" : "site", absl::StrJoin(sites_, ", "));
@@ -99,7 +107,9 @@ class ValueVerifier {
 
   // A repeated command must report each finding again.
   void store_progress_if_due() {
-    if (!progress_file_.is_store_due() || !damaged_values_.empty() || !mismatched_indexes_.empty()) return;
+    if (!progress_file_.is_store_due() || !damaged_values_.empty() || !mismatched_indexes_.empty() ||
+        !miscounted_tables_.empty())
+      return;
     std::ranges::transform(segment_verifiers_, progress_.chunks.begin(), &SegmentVerifier::list_chunks);
     progress_file_.store_progress();
   }
@@ -143,6 +153,8 @@ class ValueVerifier {
       view_ = std::move(view);
     }
     scn_ = oldest_scn;
+    are_records_current_ = false;
+    counters_.reset();
   }
 
   // Keeps the SCN until an attempt fails. Only the first attempt at an SCN holds its page versions. That
@@ -176,16 +188,25 @@ class ValueVerifier {
     }
   }
 
-  void verify_table(const sql::Table& table) {
+  void verify_table(const sql::Table& table, bool compares_counters) {
     if (std::exchange(progress_.partial_tree_stamp, table.tree.stamp) != table.tree.stamp)
       progress_.next_key.clear();
+    const bool is_resumed = !progress_.next_key.empty();
     while (true) {
       store_progress_if_due();
       ScannedRows rows;
       const auto scan_rows = [&](const RunContext& run) {
         rows = scan_references(run, table, progress_.next_key, chunk_row_count_);
       };
-      repeat_on_snapshot(scan_rows);
+      repeat_on_snapshot([&](const RunContext& run) {
+        scan_rows(run);
+        if (!compares_counters) return;
+        if (!counters_) counters_.emplace(read_value_usage(run).usage);
+        report_mismatch(table, counters_->add_references(table.tree, rows.references));
+        // Only then have all rows been read at one SCN, and with all their columns.
+        if (!rows.next_key && !is_resumed && are_records_current_)
+          report_mismatch(table, counters_->find_excess(table.tree));
+      });
       // With random keys the first rows lead to all segments, which takes too long for one snapshot.
       if (!confirm_by_frames(remove_row_keys(rows.references))) {
         repeat_on_snapshot([&](const RunContext& run) {
@@ -198,6 +219,13 @@ class ValueVerifier {
       progress_.next_key = std::move(*rows.next_key);
     }
     progress_.scanned_tree_stamps.push_back(table.tree.stamp);
+  }
+
+  void report_mismatch(const sql::Table& table, const std::optional<CounterComparison::Mismatch>& mismatch) {
+    if (!mismatch || !miscounted_tables_.insert(table.name).second) return;
+    output_ << fmt::format("a value counter of table {} is wrong: thread={} offset={} excess_size={}\n",
+                           table.name, mismatch->granule_start.stream + 1, mismatch->granule_start.offset,
+                           mismatch->excess_size);
   }
 
   // Returns whether each of `references` lies in an intact frame on every site.
@@ -279,12 +307,15 @@ class ValueVerifier {
   std::vector<SegmentVerifier> segment_verifiers_;   // By site.
   std::map<std::string, BlockingHold> value_holds_;  // By site.
   std::optional<Scn> scn_;
+  bool are_records_current_ = false;           // The tables were listed on the selected snapshot.
+  std::optional<CounterComparison> counters_;  // Of `scn_`.
   Address applier_;
   SiteView view_;
   size_t chunk_row_count_ = kMaxChunkRowCount;
   std::optional<TimePoint> repair_deadline_;
   bool has_unreachable_source_ = false;
   std::set<std::pair<std::string, ValueReference>> damaged_values_;
+  std::set<std::string> miscounted_tables_;
   std::vector<std::string> mismatched_indexes_;
   std::vector<std::string> skipped_tables_;
 };

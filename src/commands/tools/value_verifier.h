@@ -11,7 +11,8 @@ struct ValueVerification {
   std::vector<std::string> sites;
   Duration timeout{};  // Without progress.
   Scn min_scn;         // Of the rows that are read.
-  // Also compares the indexes, and scans the tables whose value counters are 0.
+  // Also compares the indexes and the value counters with the rows, and scans the tables whose counters are
+  // 0.
   bool is_complete = false;
   ProgressFile progress_file;
 };

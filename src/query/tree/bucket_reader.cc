@@ -46,6 +46,24 @@ BucketRow find_bucket_row(const RunContext& run, const TreeId& tree, PageId root
   return row;
 }
 
+std::vector<const Page*> read_row_pages(const RunContext& run, const TreeId& tree, PageId directory_id) {
+  const std::optional<DirectoryPage> directory_page = read_directory(run, tree, directory_id);
+  if (!directory_page) return {};
+  const BucketDirectory directory = directory_page->decode_directory();
+  std::vector<PageId> page_ids;
+  for (const SortedRun& sorted_run : directory.sorted_runs)
+    std::ranges::transform(sorted_run.pages, std::back_inserter(page_ids), &PageLink::page_id);
+  run.pages.prefetch_pages(page_ids);
+  std::vector<const Page*> pages;
+  for (const PageId page_id : page_ids) {
+    if (const Page* page = check_tree_page(run, run.pages.read_page(page_id), page_id, PageType::kRows, tree))
+      pages.push_back(page);
+  }
+  for (const PageLink& section : directory.sections)
+    std::ranges::copy(read_row_pages(run, tree, section.page_id), std::back_inserter(pages));
+  return pages;
+}
+
 bool BucketWindow::open_window(const RunContext& run, const TreeId& tree, const Page& head,
                                const KeyBounds& range, const SearchKey& start, size_t read_ahead_count) {
   const Node head_node(head);

@@ -21,6 +21,10 @@ struct BucketRow {
 [[nodiscard]] BucketRow find_bucket_row(const RunContext& run, const TreeId& tree, PageId root_directory_id,
                                         ByteSpan key);
 
+// The row pages of all sorted runs of a bucket, without those that are missing.
+[[nodiscard]] std::vector<const Page*> read_row_pages(const RunContext& run, const TreeId& tree,
+                                                      PageId directory_id);
+
 // The keys with lower <= key < upper. It borrows them.
 struct KeyBounds {
   ByteSpan lower;

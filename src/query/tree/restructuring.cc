@@ -341,13 +341,14 @@ size_t get_required_free_size(const Node& leaf, const Entry& entry) {
   return entry.get_total_size() + std::min(Entry{entry.key}.get_heap_size() + 1, kMaxReservedFenceSize);
 }
 
-void insert_with_splits(const RunContext& run, const TreeId& tree, const Entry& entry) {
+void insert_with_splits(const RunContext& run, const TreeId& tree, const Entry& entry, bool forms_buckets) {
   PathEditor path(run, tree, entry.key);
   while (std::optional<OpenNode> leaf = path.open_node(0)) {
     if (make_room(leaf->editor, get_required_free_size(leaf->editor, entry))) {
       return leaf->editor.insert_entry(leaf->index, entry);
     }
-    if (flush_leaf(run, tree, leaf->editor, entry.key, leaf->index)) {
+    if ((forms_buckets || leaf->editor.is_bucket_head()) &&
+        flush_leaf(run, tree, leaf->editor, entry.key, leaf->index)) {
       if (run.control.is_incomplete()) return;
     } else if (!path.split_leaf(*leaf)) {
       return;

@@ -11,8 +11,9 @@ namespace redoguard {
 // The free size that a leaf needs to take `entry`. It leaves room for the fence of a later split.
 [[nodiscard]] size_t get_required_free_size(const Node& leaf, const Entry& entry);
 
-// Inserts `entry`, whose key is absent, and compacts, splits or flushes nodes as needed.
-void insert_with_splits(const RunContext& run, const TreeId& tree, const Entry& entry);
+// Inserts `entry`, whose key is absent, and compacts, splits or flushes nodes as needed. Without
+// `forms_buckets`, a full plain leaf is always split.
+void insert_with_splits(const RunContext& run, const TreeId& tree, const Entry& entry, bool forms_buckets);
 
 // Splits the leaf that covers the absent `key`, so that an empty leaf covers the keys from it up to the next
 // row.

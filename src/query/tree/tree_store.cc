@@ -271,7 +271,7 @@ void TreeStore::write_row(const TreeId& tree, ByteSpan key, ByteSpan value, RowP
   }
   if (!needs_room) return;
   invalidate_pointers();
-  insert_with_splits(*run_, tree, entry);
+  insert_with_splits(*run_, tree, entry, /*forms_buckets=*/true);
 }
 
 void TreeStore::release_memory() {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <endian.h>
 
+#include "query/tree/bucket_reader.h"
 #include "query/tree/descent.h"
 #include "query/tree/page_allocator.h"
 #include "query/tree/restructuring.h"
@@ -89,6 +90,7 @@ int64_t get_counter(const NodeLocation& location) {
   return load_unaligned<int64_t>(Node(*location.page).get_entry(location.position.index).value.data());
 }
 
+// Changes only the counter in the leaf. Those in the sorted runs of a bucket are further terms of the sum.
 void add_to_tree(const RunContext& run, const TreeId& tree, ByteSpan key, int64_t size) {
   const NodeLocation location = find_node(run, tree, {key});
   const Page* page = location.page == nullptr ? nullptr : run.pages.open_page_for_write(location.page_id);
@@ -99,7 +101,7 @@ void add_to_tree(const RunContext& run, const TreeId& tree, ByteSpan key, int64_
     if (sum != 0 && leaf.replace_value(location.position.index, get_object_bytes(sum))) return;
     leaf.erase_entry(location.position.index);
   }
-  if (sum != 0) return insert_with_splits(run, tree, {key, get_object_bytes(sum)});
+  if (sum != 0) return insert_with_splits(run, tree, {key, get_object_bytes(sum)}, /*forms_buckets=*/false);
   if (leaf.get_entry_count() == 0) remove_empty_leaf(run, tree, key);
 }
 
@@ -143,16 +145,30 @@ ValueUsage& get_deferred_usage(const RunContext& run) {
   return deferred->usage;
 }
 
-// Adds the counters in `tree` of the granules from `start` to `end`, and possibly of later ones. If it stops
-// early, it returns the start of the first granule that it has not read, and otherwise `end`.
+// Release 0.7.0 formed buckets of counters. A key can be there several times, also outside the bounds of its
+// page, so this reads every row page instead of searching. Returns their number.
+size_t read_bucket_counters(const RunContext& run, const TreeId& tree, const Node& head, ValueUsage& usage) {
+  const std::vector<const Page*> pages = read_row_pages(run, tree, head.get_directory_id());
+  for (const Page* page : pages) {
+    for (const Entry& entry : Node(*page).get_content().entries)
+      usage[decode_key(entry.key)] += load_unaligned<int64_t>(entry.value.data());
+  }
+  return pages.size();
+}
+
+// Adds the counters in `tree` of the granules from `start` to `end`, and possibly of others: those in leaves
+// to `usage`, and those in sorted runs to `bucket_usage`. If it stops early, it returns the start of the
+// first granule that it has not read, and otherwise `end`.
 ValuePosition read_tree_counters(const RunContext& run, const TreeId& tree, const ValuePosition& start,
-                                 const ValuePosition& end, size_t max_leaf_count, ValueUsage& usage) {
+                                 const ValuePosition& end, size_t max_leaf_count, ValueUsage& usage,
+                                 ValueUsage& bucket_usage) {
   Bytes search_key(get_object_bytes(encode_key({start})));
   std::optional<ValuePosition> last_granule;
   for (size_t leaf_count = 0;; ++leaf_count) {
     const NodeLocation location = find_node(run, tree, {search_key});
     if (location.page == nullptr) return end;
     const Node leaf(*location.page);
+    if (leaf.is_bucket_head()) leaf_count += read_bucket_counters(run, tree, leaf, bucket_usage);
     for (size_t index = location.position.index; index < leaf.get_entry_count(); ++index) {
       const Entry entry = leaf.get_entry(index);
       const UsageKey key = decode_key(entry.key);
@@ -205,9 +221,11 @@ UsageWindow read_value_usage(const RunContext& run, const ValuePosition& start, 
   run.pages.prefetch_pages(cache_page_ids);
 
   UsageWindow window{.end = kEndOfStreams};
+  ValueUsage bucket_usage;
   for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
     if (const std::optional<TreeId> tree = find_counter_tree(run, stream))
-      window.end = read_tree_counters(run, *tree, start, window.end, max_leaf_count, window.usage);
+      window.end =
+          read_tree_counters(run, *tree, start, window.end, max_leaf_count, window.usage, bucket_usage);
   }
   window.usage.erase(window.usage.lower_bound({window.end}), window.usage.end());
 
@@ -220,10 +238,20 @@ UsageWindow read_value_usage(const RunContext& run, const ValuePosition& start, 
   for (const auto& [key, size] : window.usage) {
     if (size == 0 || is_dropped(key)) window.obsolete_keys.push_back(key);
   }
+  for (const auto& [key, size] : bucket_usage) {
+    if (key.granule_start >= start && key.granule_start < window.end) window.usage[key] += size;
+  }
   for (const PageId page_id : cache_page_ids) read_cached_counters(run, page_id, start, window);
   absl::erase_if(window.usage,
                  [&](const auto& entry) { return entry.second == 0 || is_dropped(entry.first); });
   return window;
+}
+
+std::optional<uint64_t> find_counter_tree_stamp(PageId page_id, const Page& page) {
+  if (page_id.value % kExtentPageCount != kDirectoryPageIndex || page_id >= get_guard_page(kMaxStreamCount) ||
+      load_field<PageType>(page, 0) != PageType::kUnused)
+    return std::nullopt;
+  return load_field<TreeId>(page, kContentOffset).stamp;
 }
 
 void erase_obsolete_counters(const RunContext& run, const UsageKey& key) {

@@ -49,12 +49,14 @@ void add_value_usage(ValueUsage& usage, const TreeId& tree, const ValueReference
 struct UsageWindow {
   ValueUsage usage;  // The sums over all executing streams, for the trees that exist.
   ValuePosition end;
-  std::vector<UsageKey> obsolete_keys;  // Their counters cancel each other or belong to a dropped tree.
+  std::vector<UsageKey> obsolete_keys;  // Their leaf counters cancel each other or belong to a dropped tree.
 };
 
 // Reads the granules from `start` on: at least one, and about `max_leaf_count` leaves per executing stream.
 [[nodiscard]] UsageWindow read_value_usage(const RunContext& run, const ValuePosition& start = {},
                                            size_t max_leaf_count = SIZE_MAX);
+// The stamp of a stream's counter tree, if `page` is the one that names it.
+[[nodiscard]] std::optional<uint64_t> find_counter_tree_stamp(PageId page_id, const Page& page);
 // Does nothing unless `key` is still obsolete.
 void erase_obsolete_counters(const RunContext& run, const UsageKey& key);
 

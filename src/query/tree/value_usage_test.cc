@@ -1,7 +1,11 @@
 #include "query/tree/value_usage.h"
 
+#include <endian.h>
 #include <gtest/gtest.h>
 
+#include "query/tree/descent.h"
+#include "query/tree/page_allocator.h"
+#include "query/tree/restructuring.h"
 #include "query/tree/testing/memory_pages.h"
 #include "query/tree/tree_store.h"
 
@@ -44,6 +48,40 @@ class ValueUsageTest : public testing::Test {
       reference = {{static_cast<StreamIndex>(random_() % 4), {random_() % (1000 * kGibibyte)}}, 4000};
     }
     return references;
+  }
+
+  TreeId get_counter_tree(StreamIndex stream) {
+    return load_field<TreeId>(pages_.get_committed_page({get_guard_page(stream).value + 32})->page, 16);
+  }
+
+  // Adds a counter to the tree of `stream` as release 0.7.0 did, unless the leaf has one for that key.
+  void insert_counter_with_buckets(StreamIndex stream, const TreeId& tree, const ValueReference& reference) {
+    const StreamRange granule = get_granule(reference.position);
+    const std::array<uint64_t, 3> words{htobe64(uint64_t{granule.stream} << 56 | granule.start.value),
+                                        htobe64(tree.stamp), htobe64(tree.root.value)};
+    const int64_t size = reference.size;
+    const Entry entry{get_object_bytes(words), get_object_bytes(size)};
+    const TreeId counter_tree = get_counter_tree(stream);
+    bool is_inserted = false;
+    pages_.run_transaction(stream, [&] {
+      is_inserted = !find_node(run_, counter_tree, {entry.key}).position.is_found;
+      if (is_inserted) insert_with_splits(run_, counter_tree, entry, /*forms_buckets=*/true);
+    });
+    if (is_inserted) add_value_usage(expected_, tree, reference, 1);
+  }
+
+  size_t count_bucket_heads(StreamIndex stream) {
+    size_t head_count = 0;
+    pages_.run_transaction(stream, [&] {
+      head_count = 0;
+      for (std::optional<ByteSpan> key = ByteSpan(); key;) {
+        const Page* page = find_node(run_, get_counter_tree(stream), {*key}).page;
+        if (page == nullptr) return;
+        head_count += Node(*page).is_bucket_head() ? 1 : 0;
+        key = Node(*page).get_upper_fence();
+      }
+    });
+    return head_count;
   }
 
   MemoryPages pages_{{.has_outdated_hints = true, .missing_probability = 0.2}};
@@ -105,6 +143,47 @@ TEST_F(ValueUsageTest, SumsTheCountersOfAllStreamsAndErasesObsoleteOnes) {
   });
   const UsageWindow after = read_all_windows();
   EXPECT_EQ(after.usage, expected_);
+  EXPECT_TRUE(after.obsolete_keys.empty());
+}
+
+TEST_F(ValueUsageTest, ScatteredCountersFormNoBucketsAndStayVisible) {
+  pages_.get_settings().max_plain_leaf_count = 8;
+  pages_.get_settings().missing_probability = 0;
+  const TreeId tree = create_tree();
+  for (size_t round = 0; round < 400; ++round) count_references(0, tree, generate_references(100), 1);
+  EXPECT_EQ(count_bucket_heads(0), 0);
+  const PageId directory_id{get_guard_page(0).value + 32};
+  EXPECT_EQ(find_counter_tree_stamp(directory_id, pages_.get_committed_page(directory_id)->page),
+            get_counter_tree(0).stamp);
+  EXPECT_TRUE(read_all_windows().usage == expected_);
+}
+
+TEST_F(ValueUsageTest, SumsRepeatedKeysInTheBucketsOfAnEarlierRelease) {
+  pages_.get_settings().max_plain_leaf_count = 8;
+  pages_.get_settings().missing_probability = 0;
+  const std::array trees{create_tree(), create_tree()};
+  count_references(0, trees[0], generate_references(2000), 1);
+  std::vector<ValueReference> references = generate_references(8000);
+  for (ValueReference& reference : references)
+    reference.position.offset = get_granule(reference.position).start;
+  for (size_t round = 0; round < 5; ++round) {
+    for (const ValueReference& reference : references) insert_counter_with_buckets(0, trees[1], reference);
+  }
+  ASSERT_GT(count_bucket_heads(0), 0);
+  pages_.get_settings().missing_probability = 0.2;
+  EXPECT_TRUE(read_all_windows().usage == expected_);
+
+  count_references(0, trees[1], std::span(references).first(2000), -1);
+  count_references(1, trees[1], std::span(references).last(2000), -1);
+  EXPECT_TRUE(read_all_windows().usage == expected_);
+  pages_.run_transaction(2, [&] { TreeStore(run_).drop_tree(trees[1]); });
+  absl::erase_if(expected_, [&](const auto& entry) { return entry.first.get_tree() == trees[1]; });
+  const std::vector<UsageKey> obsolete_keys = read_all_windows().obsolete_keys;
+  pages_.run_transaction(3, [&] {
+    for (const UsageKey& key : obsolete_keys) erase_obsolete_counters(run_, key);
+  });
+  const UsageWindow after = read_all_windows();
+  EXPECT_TRUE(after.usage == expected_);
   EXPECT_TRUE(after.obsolete_keys.empty());
 }
 
