@@ -16,8 +16,11 @@ constexpr double kForwardingCost = 0.3;
 // A plan must save this much for each run that it moves, and move more than a few sampled ones.
 constexpr double kMinCostReduction = 0.2;
 constexpr double kMinMovedFraction = 0.03;
-// A plan that moves no runs must correct the routes of this fraction of the accesses.
-constexpr double kMinCorrectedFraction = 0.25;
+// A plan that moves no runs must correct the routes of this fraction of the accesses, and most wrong ones.
+constexpr double kMinCorrectedFraction = 0.03;
+constexpr double kMinFalselyContendedFraction = 0.25;
+// Runs return to their origin however small their share is, but this many samples must show the gain.
+constexpr size_t kMinReturnedSampleCount = 4;
 
 // Used pages per instance.
 class InstanceLoads {
@@ -64,9 +67,16 @@ struct SampledWorkload {
   }
 };
 
-// The cost of the samples from `first_index` on. An access counts as a transfer if the preceding one in key
-// order ran elsewhere: that finds shared ranges even if no leaf was sampled twice.
-double estimate_cost(const SampledWorkload& workload, const RouteTable& routes, size_t first_index) {
+struct RunCost {
+  double communication = 0;  // Forwarding and page transfers.
+  double bottleneck = 0;     // The share of the busiest instance.
+
+  [[nodiscard]] double get_total() const { return communication + bottleneck; }
+};
+
+// The mean cost of the samples from `first_index` on. An access counts as a transfer if the preceding one in
+// key order ran elsewhere: that finds shared ranges even if no leaf was sampled twice.
+RunCost estimate_cost(const SampledWorkload& workload, const RouteTable& routes, size_t first_index) {
   InstanceLoads executed;
   InstanceLoads originated;
   double cost = 0;
@@ -87,7 +97,8 @@ double estimate_cost(const SampledWorkload& workload, const RouteTable& routes, 
     }
   }
   // Sessions cost more than runs, so an instance can execute as much as it originates.
-  return (cost + std::max(executed.get_maximum(), originated.get_maximum())) / executed.get_total();
+  return {cost / executed.get_total(),
+          std::max(executed.get_maximum(), originated.get_maximum()) / executed.get_total()};
 }
 
 // The fraction of the accesses from `first_index` on whose leaf has a route to another instance than the
@@ -119,7 +130,7 @@ bool ends_false_contention(const SampledWorkload& workload, const RouteTable& ca
         route->instance == sample.origin && find_route(current_routes, sample.key.position) == nullptr)
       returned_load += sample.page_count;
   }
-  return returned_load > kMinCorrectedFraction * total_load;
+  return returned_load > kMinFalselyContendedFraction * total_load;
 }
 
 bool is_improvement(const SampledWorkload& workload, const RouteTable& candidate,
@@ -139,16 +150,43 @@ bool is_improvement(const SampledWorkload& workload, const RouteTable& candidate
   if (moved_fraction < kMinMovedFraction) {
     if (ends_false_contention(workload, candidate, current_routes, first_index)) return true;
     return moved_load == 0 &&
-           get_misrouted_fraction(workload, candidate, first_index) + kMinCorrectedFraction <
+           2 * get_misrouted_fraction(workload, candidate, first_index) + kMinCorrectedFraction <
                get_misrouted_fraction(workload, current_routes, first_index);
   }
-  return estimate_cost(workload, candidate, first_index) + kMinCostReduction * moved_fraction <
-         estimate_cost(workload, current_routes, first_index);
+  return estimate_cost(workload, candidate, first_index).get_total() + kMinCostReduction * moved_fraction <
+         estimate_cost(workload, current_routes, first_index).get_total();
 }
 
-// Returns the instance of each group. The largest group chooses first.
-std::vector<InstanceId> assign_groups(const SampledWorkload& workload, const RowGroups& groups,
-                                      const RouteTable& current_routes) {
+// Whether `candidate` only returns runs to their origins, and saves communication. The bottleneck does not
+// count, because an instance can execute as much as it originates.
+bool saves_forwarding(const SampledWorkload& workload, const RouteTable& candidate,
+                      const RouteTable& current_routes, size_t first_index) {
+  double total_load = 0;
+  double returned_load = 0;
+  size_t returned_count = 0;
+  for (size_t index = first_index; index < workload.samples.size(); ++index) {
+    const AccessSample& sample = workload.samples[index];
+    total_load += sample.page_count;
+    const InstanceId executor = workload.get_executor(candidate, index);
+    if (executor == workload.get_executor(current_routes, index)) continue;
+    if (executor != sample.origin) return false;
+    returned_load += sample.page_count;
+    ++returned_count;
+  }
+  return returned_count >= kMinReturnedSampleCount &&
+         estimate_cost(workload, candidate, first_index).communication +
+                 kMinCostReduction * returned_load / total_load <
+             estimate_cost(workload, current_routes, first_index).communication;
+}
+
+struct GroupAssignment {
+  InstanceId instance;
+  bool is_origin = false;  // Nearly all clients of the group are on `instance`.
+};
+
+// Returns the assignment of each group. The largest group chooses first.
+std::vector<GroupAssignment> assign_groups(const SampledWorkload& workload, const RowGroups& groups,
+                                           const RouteTable& current_routes) {
   struct GroupLoad {
     size_t group = 0;
     InstanceLoads executed;
@@ -176,33 +214,51 @@ std::vector<InstanceId> assign_groups(const SampledWorkload& workload, const Row
   if (executors.empty()) executors.push_back(workload.instances.front());
   const double tolerated_imbalance = total_load / executors.size() / 2;
   InstanceLoads assigned;
-  const auto select_instance = [&](const GroupLoad& load) {
-    if (load.needs_coordinator) return workload.instances.front();
-    if (const auto origin = load.originated.find_dominant_instance(workload.instances)) return *origin;
+  const auto select_instance = [&](const GroupLoad& load) -> GroupAssignment {
+    if (load.needs_coordinator) return {workload.instances.front()};
+    if (const auto origin = load.originated.find_dominant_instance(workload.instances))
+      return {*origin, true};
     const InstanceId least_loaded =
         std::ranges::min(executors, {}, [&](InstanceId instance) { return assigned.get_load(instance); });
     const InstanceId current = load.executed.find_dominant_instance(executors).value_or(least_loaded);
-    return assigned.get_load(current) <= assigned.get_load(least_loaded) + tolerated_imbalance ? current
-                                                                                               : least_loaded;
+    return {assigned.get_load(current) <= assigned.get_load(least_loaded) + tolerated_imbalance
+                ? current
+                : least_loaded};
   };
-  std::vector<InstanceId> instances(groups.group_count);
+  std::vector<GroupAssignment> assignments(groups.group_count);
   for (const GroupLoad& load : loads) {
-    instances[load.group] = select_instance(load);
-    assigned.add_load(instances[load.group], load.executed.get_total());
+    assignments[load.group] = select_instance(load);
+    assigned.add_load(assignments[load.group].instance, load.executed.get_total());
   }
-  return instances;
+  return assignments;
 }
 
-RouteTable fit_routes(const SampledWorkload& workload, const RouteTable& current_routes) {
+void append_route(RouteTable& routes, const KeyRoute& route) {
+  const KeyRoute* previous = find_route(routes, route.start);
+  if (previous == nullptr || previous->instance != route.instance) routes.push_back(route);
+}
+
+RoutePlanner::Candidates fit_routes(const SampledWorkload& workload, const RouteTable& current_routes) {
   const RowGroups groups = find_row_groups(workload.accesses, workload.samples.size());
-  const std::vector<InstanceId> instances = assign_groups(workload, groups, current_routes);
-  RouteTable routes;
-  for (const auto& [start, group] : groups.ranges) {
-    const KeyRoute* previous = find_route(routes, start);
-    if (previous == nullptr || previous->instance != instances[group])
-      routes.push_back({start, instances[group]});
+  const std::vector<GroupAssignment> assignments = assign_groups(workload, groups, current_routes);
+  RoutePlanner::Candidates candidates;
+  for (size_t index = 0; index < groups.ranges.size(); ++index) {
+    const auto& [start, group] = groups.ranges[index];
+    append_route(candidates.complete, {start, assignments[group].instance});
+    const KeyRoute* current = find_route(current_routes, start);
+    if (assignments[group].is_origin || current == nullptr) {
+      append_route(candidates.partial, {start, assignments[group].instance});
+      continue;
+    }
+    append_route(candidates.partial, {start, current->instance});
+    for (const KeyRoute& route : std::span(current + 1, std::to_address(current_routes.end()))) {
+      if (route.start.tree_stamp != start.tree_stamp ||
+          (index + 1 < groups.ranges.size() && route.start >= groups.ranges[index + 1].start))
+        break;
+      append_route(candidates.partial, route);
+    }
   }
-  return routes;
+  return candidates;
 }
 
 }  // namespace
@@ -236,9 +292,13 @@ std::optional<RouteTable> RoutePlanner::plan_routes(const RouteTable& current_ro
   std::ranges::sort(workload.accesses);
 
   const size_t first_new_index = std::exchange(fitted_sample_count_, samples_.size());
-  if (candidate_ && is_improvement(workload, *candidate_, current_routes, first_new_index))
-    return std::exchange(candidate_, std::nullopt);
-  candidate_ = fit_routes(workload, current_routes);
+  if (std::optional<Candidates> candidates = std::exchange(candidates_, std::nullopt)) {
+    if (is_improvement(workload, candidates->complete, current_routes, first_new_index))
+      return std::move(candidates->complete);
+    if (saves_forwarding(workload, candidates->partial, current_routes, first_new_index))
+      return std::move(candidates->partial);
+  }
+  candidates_ = fit_routes(workload, current_routes);
   return std::nullopt;
 }
 

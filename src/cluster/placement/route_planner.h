@@ -10,6 +10,12 @@ namespace redoguard {
 // later samples, which it was not fitted to. So neither noise nor keys that keep increasing move any work.
 class RoutePlanner {
  public:
+  struct Candidates {
+    RouteTable complete;
+    // Moves only the groups whose clients are on one instance, so the cost of other moves cannot block that.
+    RouteTable partial;
+  };
+
   // Each decision needs at least `min_access_count` leaves in new samples.
   explicit RoutePlanner(size_t min_access_count) : min_access_count_(min_access_count) {}
 
@@ -25,8 +31,8 @@ class RoutePlanner {
   std::deque<AccessSample> samples_;
   std::deque<TimePoint> sample_times_;
   size_t access_count_ = 0;
-  size_t fitted_sample_count_ = 0;  // The candidate was planned from this many of the oldest samples.
-  std::optional<RouteTable> candidate_;
+  size_t fitted_sample_count_ = 0;  // The candidates were planned from this many of the oldest samples.
+  std::optional<Candidates> candidates_;
 };
 
 }  // namespace redoguard

@@ -102,8 +102,7 @@ TEST_P(RoutePlannerTest, OutdatedRoutesOfRarelyUsedRangesAreCorrected) {
   const auto draw_sample = [this] { return draw_payment(draw_origin(), 0, 0); };
   run_workload(5s, draw_sample);
   expect_single_executor({1}, draw_sample);
-  if (count_executions([this] { return make_sample(draw_origin(), {draw_account(0)}); }).size() > 1)
-    GTEST_SKIP() << "expected failure: the accounts from kFirstRareAccount on keep their route to instance 2";
+  expect_single_executor({1}, [this] { return make_sample(draw_origin(), {draw_account(0)}); });
 }
 
 TEST_P(RoutePlannerTest, SharedAccountsLeaveALateInstanceOnce) {
@@ -186,6 +185,33 @@ TEST_P(RoutePlannerTest, SmallGroupReturnsToItsOriginWhenItsConflictEnds) {
   run_workload(
       10s, [&] { return random_() % 10 == 0 ? draw_private_sample() : draw_payment(draw_origin(), 0, 0); });
   expect_single_executor({4}, draw_private_sample);
+}
+
+TEST_P(RoutePlannerTest, GroupReturnsToItsOriginAlthoughTheOtherMovesOfItsPlanDoNotPay) {
+  constexpr uint64_t kOrders = 3;
+  routes_ = {{{kPayments, {0, 0}}, {3}}, {{kAccounts, {0, 0}}, {3}}, {{kOrders, {0, 0}}, {1}}};
+  const auto draw_private_sample = [this] { return draw_payment({4}, 1, 1); };
+  const auto draw_sample = [&] {
+    const uint64_t percentile = random_() % 100;
+    if (percentile < 5) return draw_private_sample();
+    if (percentile < 55)
+      return make_sample(draw_origin(), {{kOrders, {0, 0}}, {kOrders, {0, 0}}, {kOrders, {0, 0}}});
+    // A few row locks assign the whole group to the coordinator, which is the busiest instance.
+    AccessSample sample = draw_payment(draw_origin(), 0, 0);
+    sample.key.needs_coordinator = percentile == 99;
+    return sample;
+  };
+  run_workload(5s, draw_sample);
+  expect_single_executor({4}, draw_private_sample);
+  EXPECT_EQ(run_workload(10s, draw_sample), 0);
+}
+
+TEST_P(RoutePlannerTest, GroupWithOnePercentOfTheRunsReturnsToAnOriginThatIsTheBusiestInstance) {
+  constexpr uint64_t kOrders = 3;
+  routes_ = {{{kPayments, {0, 0}}, {4}}, {{kAccounts, {0, 0}}, {4}}, {{kOrders, {0, 0}}, {1}}};
+  const auto draw_order = [] { return make_sample({4}, {{kOrders, {0, 0}}, {kOrders, {0, 0}}}); };
+  run_workload(10s, [&] { return random_() % 100 == 0 ? draw_order() : draw_payment(draw_origin(), 0, 0); });
+  expect_single_executor({4}, draw_order);
 }
 
 TEST_P(RoutePlannerTest, InsertsOfSortedRandomKeysGetOneRouteFromTheFirstPlan) {

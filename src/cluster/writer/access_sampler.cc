@@ -14,11 +14,18 @@ void AccessSampler::add_sample(const TaskHeader& task, std::span<WriterPage* con
   sample.is_forwarded = sample.origin != instance_;
   const size_t page_count = std::min(pages.size(), kMaxSampledPageCount);
   for (size_t index = 0; index < page_count; ++index) {
-    const Page* content = pages[index * pages.size() / page_count]->content.get();
-    if (content == nullptr) continue;
-    if (const std::optional<KeyPosition> leaf = executor_.locate_leaf(*content))
+    const WriterPage& page = *pages[index * pages.size() / page_count];
+    if (page.content == nullptr) continue;
+    if (const std::optional<KeyPosition> leaf = executor_.locate_leaf(*page.content)) {
       sample.leaves.push_back(*leaf);
+    } else if (const std::optional<uint64_t> stamp =
+                   executor_.find_private_tree(page.page_id, *page.content)) {
+      private_tree_stamp_ = *stamp;
+    }
   }
+  // Another executor would use a tree of its own, so these leaves link no runs and never move.
+  std::erase_if(sample.leaves,
+                [this](const KeyPosition& leaf) { return leaf.tree_stamp == private_tree_stamp_; });
   if (sample.leaves.empty()) return;
   // A single page would not show which ranges belong together.
   if (pages.size() == 1 && sample.key.position.tree_stamp != 0) sample.leaves.push_back(sample.key.position);

@@ -25,6 +25,7 @@ class AccessSampler {
   const ProgramExecutor& executor_;
   InstanceId instance_;
   std::vector<AccessSample> samples_;
+  uint64_t private_tree_stamp_ = 0;
   uint64_t interval_page_count_ = 0;
   uint64_t unsampled_page_count_ = 0;
   uint64_t pages_per_sample_ = 0;

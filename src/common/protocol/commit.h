@@ -86,6 +86,11 @@ class ProgramExecutor {
                                          const RunContext& run, Bytes& output) = 0;
   // The lowest position that `page` can hold, if it is a leaf of a table.
   [[nodiscard]] virtual std::optional<KeyPosition> locate_leaf(const Page& /*page*/) const { return {}; }
+  // The stamp of a tree that only one instance uses, if `page` names one. A run reads it before that tree.
+  [[nodiscard]] virtual std::optional<uint64_t> find_private_tree(PageId /*page_id*/,
+                                                                  const Page& /*page*/) const {
+    return {};
+  }
 
   virtual void cancel_wait(uint64_t /*wait_id*/) {}
   [[nodiscard]] virtual std::vector<uint64_t> take_resumed_wait_ids(TimePoint /*now*/) { return {}; }

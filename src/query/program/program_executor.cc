@@ -9,6 +9,7 @@
 #include "query/tree/annotation.h"
 #include "query/tree/node.h"
 #include "query/tree/savepoint_pages.h"
+#include "query/tree/value_usage.h"
 
 namespace redoguard {
 namespace {
@@ -106,6 +107,10 @@ class SqlProgramExecutor final : public ProgramExecutor {
       return {};
     return KeyPosition::from_key(registry_.placement_stamps.get_stamp(header.tree_stamp),
                                  Node(page).get_lower_fence());
+  }
+
+  [[nodiscard]] std::optional<uint64_t> find_private_tree(PageId page_id, const Page& page) const override {
+    return find_counter_tree_stamp(page_id, page);
   }
 
   void cancel_wait(uint64_t wait_id) override { lock_table_.withdraw_request(wait_id); }
