@@ -14,11 +14,12 @@
 namespace redoguard::sql {
 namespace {
 
-// Answers from `used_objects`, and adds to them what it finds in `catalog`, which may be nullptr.
+// Answers from `used_objects`, and adds to them what it finds in `catalog`, which may be nullptr. With
+// `is_stored`, the expression is part of an existing definition.
 class UsedObjectResolver final : public ObjectResolver {
  public:
-  UsedObjectResolver(std::vector<UsedObject>& used_objects, ObjectResolver* catalog)
-      : used_objects_(used_objects), catalog_(catalog) {}
+  UsedObjectResolver(std::vector<UsedObject>& used_objects, ObjectResolver* catalog, bool is_stored)
+      : used_objects_(used_objects), catalog_(catalog), is_stored_(is_stored) {}
 
   std::optional<CatalogObject> find_object(ObjectKind kind, const QualifiedName& name) override {
     for (const auto& [written_name, object] : used_objects_) {
@@ -30,7 +31,8 @@ class UsedObjectResolver final : public ObjectResolver {
     return object;
   }
   std::vector<std::string> list_current_schemas() override {
-    throw_unsupported("current_schema in a table definition");
+    if (!is_stored_) throw_unsupported("current_schema in a table definition");
+    return {"public"};  // Only releases with this single schema accepted the function there.
   }
   std::optional<QualifiedName> find_owned_sequence(const QualifiedName& /*table*/,
                                                    std::string_view /*column*/) override {
@@ -40,6 +42,7 @@ class UsedObjectResolver final : public ObjectResolver {
  private:
   std::vector<UsedObject>& used_objects_;
   ObjectResolver* catalog_;
+  bool is_stored_;
 };
 
 void convert_literals(Expression& expression, const ExpressionEnvironment& environment) {
@@ -123,12 +126,11 @@ Value call_domain_violation(const Call& call) {
   throw SqlError(violation.code, violation.message, {}, {.constraint = violation.constraint});
 }
 
-}  // namespace
-
-Expression store_expression(const Table& table, std::string_view text, ExpressionUse use,
-                            const ExpressionEnvironment& environment, StoredExpression& stored) {
+Expression bind_and_store_text(const Table& table, std::string_view text, ExpressionUse use,
+                               const ExpressionEnvironment& environment, bool is_stored,
+                               StoredExpression& stored) {
   StoredExpression result{std::string(text)};
-  UsedObjectResolver objects(result.used_objects, environment.objects);
+  UsedObjectResolver objects(result.used_objects, environment.objects, is_stored);
   const auto read_timestamp = [&](std::string_view literal) {
     result.timestamp_literals.push_back({std::string(literal), environment.read_timestamp(literal)});
     return result.timestamp_literals.back().value;
@@ -138,16 +140,24 @@ Expression store_expression(const Table& table, std::string_view text, Expressio
   return expression;
 }
 
+}  // namespace
+
+Expression store_expression(const Table& table, std::string_view text, ExpressionUse use,
+                            const ExpressionEnvironment& environment, StoredExpression& stored) {
+  // Only stored definitions are bound without a catalog, such as the statements of formats 1 and 2.
+  return bind_and_store_text(table, text, use, environment, environment.objects == nullptr, stored);
+}
+
 void rebind_expression(const Table& table, ExpressionUse use, const ExpressionEnvironment& environment,
                        StoredExpression& stored) {
   StoredExpression old = stored;
-  UsedObjectResolver objects(old.used_objects, environment.objects);
+  UsedObjectResolver objects(old.used_objects, environment.objects, /*is_stored=*/true);
   const auto read_timestamp = [&](std::string_view text) {
     add_current_cost(old.timestamp_literals.size());
     const auto found = std::ranges::find(old.timestamp_literals, text, &TimestampLiteral::text);
     return found != old.timestamp_literals.end() ? found->value : environment.read_timestamp(text);
   };
-  store_expression(table, old.text, use, {read_timestamp, &objects}, stored);
+  bind_and_store_text(table, old.text, use, {read_timestamp, &objects}, /*is_stored=*/true, stored);
 }
 
 Expression load_expression(const Table& table, const StoredExpression& stored, ExpressionUse use) {
@@ -163,7 +173,7 @@ Expression load_expression(const Table& table, const StoredExpression& stored, E
     return found->second;
   };
   std::vector<UsedObject> used_objects = stored.used_objects;
-  UsedObjectResolver objects(used_objects, nullptr);
+  UsedObjectResolver objects(used_objects, nullptr, /*is_stored=*/true);
   return bind_definition_text(table, stored.text, use, {read_timestamp, &objects});
 }
 
