@@ -77,7 +77,7 @@ def check_backup(cluster):
     assert "intact" in backup.run_command("--verify").stdout
 
 
-@pytest.mark.parametrize("format_version", [1, 2, 3, 4, 5])
+@pytest.mark.parametrize("format_version", [1, 2, 3, 4, 5, 6])
 def test_stored_database_opens_with_its_rows_and_redo(output_directory, format_version):
     directory = output_directory / "cluster"
     directory.mkdir(mode=0o700)

@@ -168,6 +168,11 @@ Task<Result<bool>> OperatorClient::advance_initialization(const std::string& pri
   } else {
     if (!record) co_return tl::unexpected(record.error());
     if (record->is_initialized) co_return true;
+    // A new database needs no rollback to an earlier release. The sites adopt the version of the next
+    // request.
+    VersionState& versions = get_process_versions();
+    if (const Result<> result = versions.adopt_version(versions.get_range().newest); !result)
+      co_return tl::unexpected(result.error());
     const SiteControlState control{*record, record->get_epoch_ids()};
     for (const auto& [site, status] : state.statuses) {
       if (status.is_in_epoch_of(*record)) continue;

@@ -3,7 +3,7 @@
 namespace redoguard {
 
 VersionState& get_process_versions() {
-  static constinit VersionState state(/*oldest=*/6, /*newest=*/6);
+  static constinit VersionState state(/*oldest=*/6, /*newest=*/7);
   return state;
 }
 

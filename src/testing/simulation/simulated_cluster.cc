@@ -127,6 +127,9 @@ SimulatedCluster::SimulatedCluster(Environment& environment, ClusterSettings set
       store_(environment, list_sites()),
       epoch_tracker_(environment.get_network()),
       redo_tracker_(environment.get_scheduler(), environment.get_network(), epoch_tracker_, history) {
+  // All simulated processes share one version, and a seed must not depend on the seeds that ran before it.
+  REDOGUARD_CHECK(
+      get_process_versions().adopt_version(get_process_versions().get_range().newest).has_value());
   set_link_delays();
   for (const std::string& site : list_sites()) {
     disks_.emplace(site, environment_.get_scheduler());

@@ -12,7 +12,7 @@ endfunction()
 
 set(next_version "1000")
 if(name STREQUAL release_versions.cc)
-  replace_text("oldest=\\*/[0-9]+, /\\*newest=\\*/([0-9]+)" "oldest=*/\\1, /*newest=*/${next_version}")
+  replace_text("newest=\\*/[0-9]+" "newest=*/${next_version}")
 elseif(name STREQUAL messages.h)
   replace_text("(\nstruct OpenIngest {[^}]*)};" "\\1  Since<${next_version}, uint64_t> marker;\n};")
 elseif(name STREQUAL receiver.cc)
