@@ -13,7 +13,6 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | Snapshots | In one run with applier failures, 34 transactions got 72000 at an age of at least 5 s. Their age at the fault was not recorded. A standby instance that lacks storage for over 10 s during a promotion may lose its snapshots |
 | Schema changes | Seen once: after SIGTERM during the abort of an online change, its constraint stayed enforced for 18.5 s instead of about 15 s |
 | Commit path | A large transaction whose [parts expire](bugs/waiting-transaction-parts.md) in every run repeats until it is cancelled |
-| Commit path | A returned program gets a new deadline and loses its escalation, and its origin checks its own deadline only while it is not dispatched. So routes that change faster than its pages arrive could repeat it without a timeout. That may explain [one closed loop that did not end](bugs/programs-stay-on-their-former-executor.md) |
 | Placement | An instance that has missed the routes gets them only when it forwards a program, or with the next plan |
 | Row locks | Seen: after four consecutive 40001, the next transaction on that connection waited 5.2 s to reserve a row that another one had locked. It did so also with `NOWAIT`, and if it read only another table |
 | Functions | Seen: `DEFAULT current_user` for a parameter is refused with a message about a table definition |

@@ -130,6 +130,28 @@ def test_locks_on_many_rows_block_writers_on_another_instance(shared_cluster: Cl
         holder.execute("DROP TABLE locked_rows")
 
 
+def test_waiter_sees_the_commit_of_a_large_lock_holder(shared_cluster: Cluster) -> None:
+    row_count = 100_000
+
+    def count_rows_under_lock(statement: str) -> Any:
+        with shared_cluster.connect("a.3") as waiter, waiter.transaction():
+            waiter.execute(statement)
+            return waiter.execute("SELECT count(*) FROM batch_rows").fetchall()[0][0]
+
+    with shared_cluster.connect("a.1") as holder, ThreadPoolExecutor(1) as pool:
+        holder.execute("CREATE TABLE batch_control AS SELECT 1 AS id")
+        for statement in ("SELECT id FROM batch_control FOR UPDATE", "SELECT pg_advisory_xact_lock(8)"):
+            holder.execute("CREATE TABLE batch_rows (id int PRIMARY KEY, note text)")
+            with holder.transaction():
+                holder.execute(statement)
+                visible_count = pool.submit(count_rows_under_lock, statement)
+                source = f"generate_series(1, {row_count}) g"
+                holder.execute(f"INSERT INTO batch_rows SELECT g, repeat('x', 200) FROM {source}")
+            assert visible_count.result() == row_count
+            holder.execute("DROP TABLE batch_rows")
+        holder.execute("DROP TABLE batch_control")
+
+
 def test_outbox_workers_deliver_each_message_once(shared_cluster: Cluster) -> None:
     message_ids = list(range(12))
     delivered_ids: list[int] = []

@@ -85,6 +85,9 @@ bool Instance::is_commit_point_behind() const {
 void Instance::validate_pages(const CommitPoint& commit_point, std::span<const PageId> page_ids,
                               std::function<void(bool)> callback) {
   if (log_.get_read_gate().is_open_standby()) return callback(true);
+  // In this order: the validator then has the membership of those leases, or a later one. confirm_read cannot
+  // replace this check, because it waits for the leases of any membership.
+  if (!log_.get_read_gate().has_leases()) return callback(false);
   log_.get_read_validator().validate_pages(commit_point, page_ids, std::move(callback));
 }
 

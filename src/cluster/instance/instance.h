@@ -40,6 +40,7 @@ class Instance final : public Engine {
   void confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
                     std::function<void(Result<>)> callback) override;
   void submit_commit(CommitRequest request, CommitCallback callback) override;
+  void release_locks(uint64_t owner_id) override { writer_.release_locks(owner_id); }
   // See SnapshotReader::probe_health.
   [[nodiscard]] bool probe_snapshot_reader() { return snapshot_reader_.probe_health(); }
 

@@ -23,6 +23,7 @@ struct ClientTransaction : TransactionNode {
   State state{};
   bool needs_coordinator = false;
   bool needs_acceptance = false;  // It was found to run on another instance.
+  bool was_returned = false;
   uint64_t number = 0;
   // Its client may just have lost another instance, whose programs stay runnable until the next membership.
   // So it runs only after all members have answered this probe, which starts at its arrival. 0 for a short

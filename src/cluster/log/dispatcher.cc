@@ -131,13 +131,21 @@ void Dispatcher::send_program(ClientTransaction& transaction, std::span<const In
   const CommitRequest& request = transaction.request;
   if (request.cancellation.stop_requested())
     return fail_transaction(transaction, CommitOutcome::kCancelled, kCancellationReason);
+  // Routes that change faster than its pages arrive could otherwise return it without end.
+  const int64_t remaining_timeout_ms =
+      transaction.was_returned ? (transaction.deadline - context_.loop.get_time()) / 1ms : 0;
+  if (transaction.was_returned && remaining_timeout_ms <= 0) {
+    return fail_transaction(transaction, CommitOutcome::kUnavailable,
+                            "timed out while it moved between the instances");
+  }
   const TaskHeader header{.id = {context_.identity.instance, transaction.number},
                           .routing_key = get_routing_key(transaction),
                           .placement_version = control_.placement_version,
                           .values = transaction.values,
                           .kind = get_task_kind(request.placement),
                           .is_background = request.placement.is_background,
-                          .size = static_cast<uint32_t>(request.program.size())};
+                          .size = static_cast<uint32_t>(request.program.size()),
+                          .remaining_timeout_ms = static_cast<uint32_t>(remaining_timeout_ms)};
   const bool has_route = find_route(routes_, header.routing_key.position) != nullptr;
   // The header's key stays unchanged, so that the planner sees what the missing route would cost.
   RoutingKey key = header.routing_key;
@@ -177,6 +185,8 @@ void Dispatcher::process_result(const ResultHeader& result, ByteSpan output, Tim
     transaction->deadline = now + failure_timing::kEvictionTimeout;
     return;
   }
+  transaction->was_returned = true;
+  transaction->deadline += decode_value<Duration>(output).value_or(0s);
   transaction->needs_coordinator |= result.disposition == Disposition::kNeedsCoordinator;
   transactions_.set_state(*transaction, State::kAwaitingDispatch);
 }

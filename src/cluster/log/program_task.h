@@ -52,6 +52,8 @@ struct TaskHeader {
   TaskKind kind = TaskKind::kWrite;
   bool is_background = false;  // See ProgramPlacement.
   uint32_t size = 0;           // Of the program.
+  // What remains of the timeout of a program that an executor has returned. 0 for any other.
+  uint32_t remaining_timeout_ms = 0;
 };
 
 struct ProgramTask {
@@ -59,6 +61,7 @@ struct ProgramTask {
   SharedBytes program;
 };
 
+// Except with kFinished, the output is the Duration by which the executor has extended the deadline.
 enum class Disposition : uint8_t {
   kFinished,
   kReturned,          // Not run. The origin selects an executor again.

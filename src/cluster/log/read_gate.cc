@@ -20,6 +20,11 @@ bool ReadGate::is_open_standby() const {
   return !clock_ && window_.contains(loop_.get_time());
 }
 
+bool ReadGate::has_leases() const {
+  const std::lock_guard lock(mutex_);
+  return window_.contains(loop_.get_time());
+}
+
 void ReadGate::get_snapshot_floor(std::function<void(Result<Scn>)> callback) {
   if (is_open_standby()) return callback(Scn{});
   auto registered_callback =
@@ -65,9 +70,9 @@ void ReadGate::expire_requests() {
     read.callback(make_error(ErrorCode::kUnavailable, "{}", kOutageReason));
   });
   // A member that works on a large record may stay silent for longer than outage_timeout.
-  const bool has_leases = window_.contains(now);
-  const Duration timeout = has_leases ? settings_.commit_timeout : settings_.outage_timeout;
-  const char* reason = has_leases ? "another instance of the primary does not answer" : kOutageReason;
+  const bool is_open = window_.contains(now);
+  const Duration timeout = is_open ? settings_.commit_timeout : settings_.outage_timeout;
+  const char* reason = is_open ? "another instance of the primary does not answer" : kOutageReason;
   while (!floor_requests_.empty() && floor_requests_.front().arrival_time + timeout <= now) {
     floor_requests_.front().callback(make_error(ErrorCode::kUnavailable, "{}", reason));
     floor_requests_.pop_front();

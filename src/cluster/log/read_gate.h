@@ -33,6 +33,9 @@ class ReadGate {
   void get_snapshot_floor(std::function<void(Result<Scn>)> callback);
   // Whether any published commit point may be read. Thread-safe.
   [[nodiscard]] bool is_open_standby() const;
+  // Whether the leases hold now. Otherwise the instance may have been evicted without knowing it.
+  // Thread-safe.
+  [[nodiscard]] bool has_leases() const;
   // A lower bound of what get_snapshot_floor would return. Thread-safe.
   [[nodiscard]] Scn peek_snapshot_floor() const;
   // Thread-safe.

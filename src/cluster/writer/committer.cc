@@ -2,16 +2,17 @@
 
 namespace redoguard {
 
-void Committer::finish_transaction(WriterTransaction& transaction, WriterRun& run, bool should_commit,
+bool Committer::finish_transaction(WriterTransaction& transaction, WriterRun& run, bool should_commit,
                                    ByteSpan output) {
   REDOGUARD_CHECK(!run.is_incomplete());
   ownership_.announcements.mark_pages(run.get_used_pages());
   const uint64_t record_size = should_commit ? run.prepare_record() : 0;
   if (record_size > kMaxRecordSize) {
     run.roll_back_changes();
-    return answer_transaction(
+    answer_transaction(
         transaction, CommitOutcome::kTooLarge,
         fmt::format("the transaction needs {} bytes of redo; the limit is {}", record_size, kMaxRecordSize));
+    return false;
   }
   const std::optional<StoredValues>& values = transaction.task.header.values;
   ResultHeader result{.outcome = should_commit ? CommitOutcome::kCommitted : CommitOutcome::kRolledBack,
@@ -26,9 +27,10 @@ void Committer::finish_transaction(WriterTransaction& transaction, WriterRun& ru
     if (values && values->has_expired(result.scn, reference_horizon_) &&
         !is_mutation_enabled(Mutation::kSkipHorizonCheck)) {
       run.roll_back_changes();
-      return answer_transaction(
+      answer_transaction(
           transaction, CommitOutcome::kValuesExpired,
           fmt::format("the values may have been deleted: values_scn={} scn={}", values->scn, result.scn));
+      return false;
     }
     if (values && !is_mutation_enabled(Mutation::kOmitValueDependency))
       run.add_dependency(values->position.stream, values->scn);
@@ -43,6 +45,7 @@ void Committer::finish_transaction(WriterTransaction& transaction, WriterRun& ru
     result.dependencies[run.get_record_stream()] = result.scn;
   }
   add_result(transaction, result, output);
+  return should_commit;
 }
 
 void Committer::commit_internal_run(WriterRun& run) {

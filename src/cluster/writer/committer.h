@@ -22,15 +22,16 @@ class Committer {
         acquirer_(acquirer),
         sampler_(sampler) {}
 
-  // Commits or rolls back the complete `run`.
-  void finish_transaction(WriterTransaction& transaction, WriterRun& run, bool should_commit,
+  // Commits or rolls back the complete `run`. Returns whether it has committed.
+  bool finish_transaction(WriterTransaction& transaction, WriterRun& run, bool should_commit,
                           ByteSpan output);
   // `output` must reveal no data.
   void answer_transaction(WriterTransaction& transaction, CommitOutcome outcome, ByteSpan output) {
     add_result(transaction, {.outcome = outcome}, output);
   }
   void return_transaction(WriterTransaction& transaction, Disposition disposition) {
-    add_result(transaction, {.disposition = disposition}, {});
+    const Duration extension = std::max<Duration>(transaction.deadline - transaction.initial_deadline, 0s);
+    add_result(transaction, {.disposition = disposition}, encode_value(extension));
   }
   // For a complete run that has no client.
   void commit_internal_run(WriterRun& run);

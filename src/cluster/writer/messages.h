@@ -70,6 +70,13 @@ struct RevokeRowLocks {
   PeerHeader header;
 };
 
+// To all: a transaction of the sender has ended, and its coordinator has not confirmed the release.
+struct ReleaseRowLocks {
+  static constexpr uint16_t kType = 321;
+  PeerHeader header;
+  uint64_t owner_id = 0;
+};
+
 // To all, whenever the sender's sliced run starts to wait for another page. It replaces the sender's previous
 // demand.
 struct DemandPage {

@@ -75,8 +75,10 @@ void PrimaryWriter::apply_input() {
   context_.control = &control;
   for (ProgramTask& task : input_.tasks) {
     WriterTransaction& transaction = context_.transactions.add_transaction(ExecutionState::kReady);
-    transaction.deadline =
-        context_.batch_time + context_.log_settings.get_commit_timeout(task.program.size());
+    const Duration timeout = task.header.remaining_timeout_ms != 0
+                                 ? task.header.remaining_timeout_ms * 1ms
+                                 : context_.log_settings.get_commit_timeout(task.program.size());
+    transaction.deadline = transaction.initial_deadline = context_.batch_time + timeout;
     transaction.task = std::move(task);
   }
   has_new_tasks_ = has_new_tasks_ || !input_.tasks.empty();

@@ -28,6 +28,10 @@ class PrimaryWriter {
   void schedule_batch() { batch_timer_->start_after(0s); }
   template <typename T>
   void process_message(const T& message);
+  void release_locks(uint64_t owner_id) {
+    lock_announcer_.broadcast_release(owner_id);
+    schedule_batch();
+  }
   [[nodiscard]] WriterContext& get_context() { return context_; }
 
  private:

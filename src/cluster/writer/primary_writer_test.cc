@@ -209,6 +209,18 @@ TEST_F(PrimaryWriterTest, NewRoutesReturnAProgramThatWaitsForAPage) {
   EXPECT_EQ(run_query(make_insert('t', 0, 1)).result->outcome, CommitOutcome::kCommitted);
 }
 
+TEST_F(PrimaryWriterTest, ReturnedProgramHasOnlyTheRestOfItsTimeout) {
+  start_writers(1);
+  writers_[0].input.control.block_reason = "blocked";
+  const TransactionId new_id = submit_query(make_insert('t', 0, 1));
+  const TransactionId returned_id =
+      submit_task(make_insert('t', 1, 1), 0, {.id = {InstanceId{1}}, .remaining_timeout_ms = 100});
+  run_for(1s);
+  EXPECT_FALSE(submissions_[new_id.number].result);
+  ASSERT_TRUE(submissions_[returned_id.number].result);
+  EXPECT_EQ(submissions_[returned_id.number].result->outcome, CommitOutcome::kUnavailable);
+}
+
 TEST_F(PrimaryWriterTest, NewRoutesReturnAnEscalatedProgramButNoLargeOne) {
   start_writers(2);
   const TransactionId escalated_id = submit_query(make_insert('t', 0, 1), 1);

@@ -24,6 +24,11 @@ void RowLockAnnouncer::change_membership() {
   update_acknowledged_number();
 }
 
+void RowLockAnnouncer::broadcast_release(uint64_t owner_id) {
+  context_.executor.release_locks(owner_id);
+  context_.links.broadcast_message(ReleaseRowLocks{.owner_id = owner_id});
+}
+
 void RowLockAnnouncer::process_message(const AnnounceRowLocks& message) {
   peers_.at(message.header.sender).keys = message.keys;
   std::vector<uint64_t> keys;

@@ -16,10 +16,13 @@ class RowLockAnnouncer {
   void refresh_announcement();
   // Releases all locks, because the pages and the coordinator may move. Call it after the links have changed.
   void change_membership();
+  // Releases the locks of `owner_id` on all members. A lost message changes the membership.
+  void broadcast_release(uint64_t owner_id);
 
   void process_message(const AnnounceRowLocks& message);
   void process_message(const AcknowledgeRowLocks& message);
   void process_message(const RevokeRowLocks& message);
+  void process_message(const ReleaseRowLocks& message) { context_.executor.release_locks(message.owner_id); }
 
  private:
   struct Peer {

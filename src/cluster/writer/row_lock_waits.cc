@@ -13,8 +13,12 @@ void RowLockWaits::finish_run(WriterTransaction& transaction, WriterRun& run, co
     context_.links.broadcast_message(RevokeRowLocks{});
     return context_.committer.answer_transaction(transaction, CommitOutcome::kRolledBack, output);
   }
-  if (outcome.wait_id == 0)
-    return context_.committer.finish_transaction(transaction, run, outcome.should_commit, output);
+  if (outcome.wait_id == 0) {
+    if (context_.committer.finish_transaction(transaction, run, outcome.should_commit, output) &&
+        outcome.lock_owner_id != 0)
+      context_.executor.release_locks(outcome.lock_owner_id);
+    return;
+  }
   run.roll_back_changes();
   context_.acquirer.release_pages(transaction);
   context_.transactions.set_state(transaction, ExecutionState::kAwaitingRowLock);

@@ -39,6 +39,11 @@ class SlicedRun final : public WriterRun {
   [[nodiscard]] const ProgramOutcome& get_outcome() const { return outcome_; }
   [[nodiscard]] ByteSpan get_output() const { return output_; }
 
+  // Repeats the check of row locks, which may change the outcome. The commit must follow in the same step.
+  void confirm_row_locks() {
+    if (outcome_.should_commit) writer_.executor.confirm_sliced_commit(outcome_, output_);
+  }
+
   // Both release the locks and pins. roll_back_changes is allowed at any time, and no slice may follow it.
   void roll_back_changes() override;
   // Requires a `frame` without records, which it replaces, because the record is too large to be copied.

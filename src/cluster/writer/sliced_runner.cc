@@ -83,6 +83,7 @@ void SlicedRunner::finish_run() {
     run_->roll_back_changes();
     context_.acquirer.request_pages(transaction, *run_);
   } else {
+    run_->confirm_row_locks();
     lock_waits_.finish_run(transaction, *run_, run_->get_outcome(), run_->get_output());
   }
   context_.committer.publish_results();

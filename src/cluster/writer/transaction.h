@@ -44,6 +44,7 @@ struct WriterTransaction : TransactionNode {
   uint32_t value_wait_count = 0;
   ProgramTask task;
   TimePoint deadline;
+  TimePoint initial_deadline;
   OptionalPages optional_pages;
   absl::InlinedVector<PageId, 12> needed_pages;  // Ascending.
   size_t pinned_count = 0;                       // This prefix of needed_pages is pinned.

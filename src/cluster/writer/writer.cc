@@ -16,7 +16,8 @@ Writer::Writer(Runtime& runtime, InstanceIdentity identity, WriterSettings setti
         if (primary_) primary_->schedule_batch();
       }) {
   handle_peer_messages<RequestPage, TransferPage, GrantPage, ReleasePage, ReplaceHint, DemandPage,
-                       AnnounceRowLocks, AcknowledgeRowLocks, RevokeRowLocks, ReportLongRun>();
+                       AnnounceRowLocks, AcknowledgeRowLocks, RevokeRowLocks, ReleaseRowLocks,
+                       ReportLongRun>();
   handle_link_messages(server_, [this] { return primary_ ? &primary_->get_context().links : nullptr; });
 }
 
@@ -36,6 +37,13 @@ void Writer::attach_channel(std::shared_ptr<WriterChannel> channel) {
     if (!channel) return;
     primary_ = std::make_unique<PrimaryWriter>(
         PrimaryWriter::Dependencies{loop_, identity_, settings_, log_settings_, executor_, signal_, channel});
+  });
+}
+
+// The end of the role changes the membership, which releases all locks.
+void Writer::release_locks(uint64_t owner_id) {
+  loop_.post_task([this, owner_id] {
+    if (primary_) primary_->release_locks(owner_id);
   });
 }
 

@@ -17,6 +17,8 @@ class Writer final : public WriterEndpoint {
 
   void attach_channel(std::shared_ptr<WriterChannel> channel) override;
   [[nodiscard]] WakeupSignal& get_signal() override { return signal_; }
+  // See Engine::release_locks. Thread-safe.
+  void release_locks(uint64_t owner_id);
 
  private:
   template <typename... Messages>

@@ -65,6 +65,8 @@ struct ProgramOutcome {
   // output.
   uint64_t wait_id = 0;
   Duration wait_timeout{};
+  // Not 0 if the commit must be followed by release_locks with this value, before any other program runs.
+  uint64_t lock_owner_id = 0;
   bool has_new_locks = false;        // On rows of the pages that the run has used.
   bool has_remote_conflict = false;  // The run must roll back, because of a lock on another instance.
 };
@@ -84,6 +86,10 @@ class ProgramExecutor {
   // last prepare_batch, if only programs of that batch have run since.
   virtual ProgramOutcome execute_program(ByteSpan program, std::optional<size_t> batch_index,
                                          const RunContext& run, Bytes& output) = 0;
+  // Locks can change while a sliced run builds its record. This repeats their check for the last such run,
+  // whose `outcome` has `should_commit`, and may replace both arguments. No other program may run until the
+  // commit.
+  virtual void confirm_sliced_commit(ProgramOutcome& /*outcome*/, Bytes& /*output*/) {}
   // The lowest position that `page` can hold, if it is a leaf of a table.
   [[nodiscard]] virtual std::optional<KeyPosition> locate_leaf(const Page& /*page*/) const { return {}; }
   // The stamp of a tree that only one instance uses, if `page` names one. A run reads it before that tree.
@@ -97,6 +103,7 @@ class ProgramExecutor {
   // Describes the locks of this executor for set_remote_lock_keys, which takes those of all other instances.
   [[nodiscard]] virtual std::vector<uint64_t> list_lock_keys() const { return {}; }
   virtual void set_remote_lock_keys(std::span<const uint64_t> /*keys*/) {}
+  virtual void release_locks(uint64_t /*owner_id*/) {}
   virtual void release_all_locks() {}
 };
 

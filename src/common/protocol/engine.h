@@ -93,6 +93,9 @@ class Engine {
                             std::function<void(Result<>)> callback) = 0;
   // Runs `request` atomically on current pages through the instance's ProgramExecutor.
   virtual void submit_commit(CommitRequest request, CommitCallback callback) = 0;
+  // Calls ProgramExecutor::release_locks on every member of the primary, soon. Unlike a program, it needs
+  // neither admission nor a coordinator. `owner_id` must take no further locks.
+  virtual void release_locks(uint64_t owner_id) = 0;
 };
 
 }  // namespace redoguard

@@ -598,5 +598,39 @@ TEST_F(RowLockTest, UnsupportedLockingClausesAreRefused) {
   }
 }
 
+TEST_F(RowLockTest, LockOfAnotherCoordinatorIsNotReplacedByAnOutdatedOne) {
+  WireClient holder = connect_client();
+  holder.run_query("BEGIN; SAVEPOINT s; " + format_locking_read(1));
+  engine_.switch_coordinator();
+  holder.run_query("ROLLBACK TO s");
+  EXPECT_THAT(holder.run_query(format_locking_read(2)), EndsWith("C(SELECT 1) Z(T)"));
+  engine_.switch_coordinator();
+  EXPECT_EQ(holder.run_query("COMMIT"), "E(40001) Z(I)");
+  EXPECT_THAT(list_locked_accounts(), IsEmpty());
+  engine_.switch_coordinator();
+  EXPECT_THAT(list_locked_accounts(), IsEmpty());
+}
+
+TEST_F(RowLockTest, LocksEndAlthoughTheirReleaseReachesAnotherCoordinator) {
+  for (const std::string& query :
+       {std::string("ROLLBACK"), std::string("COMMIT"), std::string("ROLLBACK TO s; COMMIT"),
+        "ROLLBACK TO s; " + format_increment(2) + "; COMMIT"}) {
+    WireClient holder = connect_client();
+    holder.run_query("BEGIN; SAVEPOINT s; " + format_locking_read(1));
+    engine_.switch_coordinator();
+    EXPECT_THAT(holder.run_query(query), EndsWith("Z(I)")) << query;
+    engine_.switch_coordinator();
+    EXPECT_THAT(list_locked_accounts(), IsEmpty()) << query;
+  }
+}
+
+TEST_F(RowLockTest, LocksEndAlthoughTheirReleaseIsRefused) {
+  WireClient holder = lock_account(1);
+  engine_.set_behavior({.commit_outcome = CommitOutcome::kUnavailable});
+  holder.run_query("ROLLBACK");
+  engine_.set_behavior({});
+  EXPECT_THAT(list_locked_accounts(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace redoguard

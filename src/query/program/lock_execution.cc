@@ -7,7 +7,7 @@ namespace redoguard {
 namespace {
 
 bool has_lost_locks(const RowLockTable& lock_table, const LockRequest& request) {
-  return request.has_locks && lock_table.get_lock_count(request.owner_id) == 0;
+  return request.has_locks && !lock_table.has_locks(request.owner_id, request.lock_generation);
 }
 
 bool has_remote_conflict(const RowLockTable& lock_table, std::span<const Lock> locks) {
@@ -70,10 +70,24 @@ ProgramStatus apply_locks(RowLockTable& lock_table, const LockRequest& request, 
     if (!acquire_locks(lock_table, request, recorder.get_locks(), has_tried_locks, outcome))
       return ProgramStatus::kQueued;
   }
-  // After any other status the transaction may continue, so its session decides.
-  const bool releases_claims = is_commit && (status == ProgramStatus::kCompleted || !request.has_locks);
-  lock_table.release_locks(request.owner_id, releases_claims ? 0 : UINT64_MAX);
+  if (is_commit && status == ProgramStatus::kCompleted) {
+    // The writer may still suspend, repeat or refuse the run.
+    outcome.lock_owner_id = request.owner_id;
+  } else {
+    // A transaction with locks may continue, so its session decides.
+    lock_table.release_locks(request.owner_id, is_commit && !request.has_locks ? 0 : UINT64_MAX);
+  }
   return status;
+}
+
+void PendingCommit::confirm_locks(RowLockTable& lock_table, ProgramOutcome& outcome, Bytes& output) {
+  if (!request_.needs_coordinator && lock_table.is_empty()) return;
+  const ProgramStatus status =
+      apply_locks(lock_table, request_, ProgramStatus::kCompleted, recorder_, outcome);
+  if (status == ProgramStatus::kCompleted) return;
+  outcome.should_commit = false;
+  const Bytes header = encode_value(OutputHeader{status});
+  output = rejection_output_.replace(0, header.size(), header);
 }
 
 ProgramOutcome execute_lock_rows(RowLockTable& lock_table, const DecodedProgram& program,

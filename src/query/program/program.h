@@ -28,7 +28,7 @@ inline constexpr size_t kMaxProgramOutputSize = 64 * kMebibyte;
 inline constexpr Duration kMaxLockWait = 1s;
 
 enum class ProgramKind : uint8_t {
-  kCommit,         // If it completes, it releases the transaction's locks.
+  kCommit,         // Its commit releases the transaction's locks.
   kLookup,         // Reads one row by its key, and leaves large values to the session.
   kLockingRead,    // Locks rows, reports results from the current pages, and rolls back.
   kLockRows,       // From LockRowsArguments to LockRowsResult.
@@ -59,8 +59,9 @@ struct LockRequest {
   bool needs_coordinator = false;  // The transaction may have locks, reservations or a queued request.
   bool has_locks = false;          // The program ends with kLockLost unless the transaction still has them.
   bool ignores_reservations = false;
-  uint64_t owner_id = 0;  // Identifies one attempt of a transaction.
-  WallTime priority{};    // The start of its first attempt.
+  uint32_t lock_generation = 0;  // See RowLockTable::Request.
+  uint64_t owner_id = 0;         // Identifies one attempt of a transaction.
+  WallTime priority{};           // The start of its first attempt.
   Duration reservation_duration{};
   Duration idle_timeout{};
   Duration wait_timeout = kMaxLockWait;  // After it, a waiting program ends with kQueued.

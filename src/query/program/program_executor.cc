@@ -64,6 +64,7 @@ class SqlProgramExecutor final : public ProgramExecutor {
       Encoder(output).write_value(OutputHeader{ProgramStatus::kMalformed});
       return {};
     }
+    if (run.control.is_sliced()) pending_commit_.reset();
     RunMeter meter(run.control);
     const ProgramKind kind = program->header.lock_request.kind;
     if (kind > ProgramKind::kListLockWaits) return {execute_service_program(*program, run, output)};
@@ -85,6 +86,10 @@ class SqlProgramExecutor final : public ProgramExecutor {
       Encoder(output).write_value(*row);
     }
     return {};
+  }
+
+  void confirm_sliced_commit(ProgramOutcome& outcome, Bytes& output) override {
+    if (const auto commit = std::move(pending_commit_)) commit->confirm_locks(lock_table_, outcome, output);
   }
 
   void prepare_batch(std::span<const ByteSpan> encoded_programs, const RunContext& run) override {
@@ -122,6 +127,7 @@ class SqlProgramExecutor final : public ProgramExecutor {
 
   [[nodiscard]] std::vector<uint64_t> list_lock_keys() const override { return lock_table_.list_keys(); }
   void set_remote_lock_keys(std::span<const uint64_t> keys) override { lock_table_.set_remote_keys(keys); }
+  void release_locks(uint64_t owner_id) override { lock_table_.release_locks(owner_id); }
   void release_all_locks() override { lock_table_.release_all_locks(); }
 
  private:
@@ -162,8 +168,8 @@ class SqlProgramExecutor final : public ProgramExecutor {
     if (request.needs_coordinator || !lock_table_.is_empty())
       outcome.status =
           apply_locks(lock_table_, request, outcome.status, recorder.get_lock_recorder(), result);
-    append_output(outcome, runner, recorder, request.result_mode == ResultMode::kDigests ? tracker : nullptr,
-                  output);
+    const ReadScnTracker* reported_tracker = request.result_mode == ResultMode::kDigests ? tracker : nullptr;
+    append_output(outcome, runner, recorder, reported_tracker, output);
     if (is_locking_read && outcome.status == ProgramStatus::kCompleted) {
       for (AccessedRow& row : rows) {
         row.is_locked = lock_table_.is_claimed_by(
@@ -174,7 +180,14 @@ class SqlProgramExecutor final : public ProgramExecutor {
     }
     result.should_commit =
         request.kind == ProgramKind::kCommit && outcome.status == ProgramStatus::kCompleted;
-    if (result.should_commit) annotate_user_name(run, program.header.user.name);
+    if (!result.should_commit) return result;
+    annotate_user_name(run, program.header.user.name);
+    if (sliced_runner) {
+      Bytes rejection_output;
+      append_output({ProgramStatus::kQueued}, runner, recorder, reported_tracker, rejection_output);
+      pending_commit_ =
+          std::make_unique<PendingCommit>(request, recorder.get_lock_recorder(), std::move(rejection_output));
+    }
     return result;
   }
 
@@ -232,6 +245,7 @@ class SqlProgramExecutor final : public ProgramExecutor {
   std::vector<RowAddress> batch_rows_;  // Only their leaves stay valid after prepare_batch.
   std::array<size_t, kMaxBatchProgramCount + 1> batch_row_offsets_{};
   RowLockTable lock_table_;
+  std::unique_ptr<PendingCommit> pending_commit_;  // Of the last sliced run.
 };
 
 }  // namespace

@@ -11,6 +11,7 @@ RowLockTable::Request make_table_request(const LockRequest& request) {
           .priority = request.priority,
           .reservation_duration = request.reservation_duration,
           .idle_timeout = request.idle_timeout,
+          .lock_generation = request.lock_generation,
           .is_commit = request.kind == ProgramKind::kCommit,
           .ignores_reservations = request.ignores_reservations};
 }

@@ -16,6 +16,15 @@ class RowLockRecorder final : public sql::RowLockObserver {
   RowLockRecorder(const RowLockTable& lock_table, const LockRequest& request)
       : lock_table_(lock_table), request_(request) {}
 
+  // Takes the locks of `other`. `request` is a copy of its request.
+  RowLockRecorder(RowLockRecorder& other, const LockRequest& request)
+      : lock_table_(other.lock_table_),
+        request_(request),
+        locks_(std::move(other.locks_)),
+        escalated_locks_(std::move(other.escalated_locks_)),
+        has_tried_locks_(other.has_tried_locks_),
+        tried_locks_(std::move(other.tried_locks_)) {}
+
   // `plan` must outlive the statement.
   void start_statement(const sql::Plan& plan, uint64_t savepoint_number);
   void record_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override;

@@ -8,6 +8,9 @@ namespace {
 // An owner with claims blocks others while it waits, so it passes requests that are older by up to this.
 constexpr auto kHolderPriorityBoost = 10s;
 
+// One call visits about this many entries of released claims.
+constexpr size_t kMaxReleaseStepSize = 512;
+
 // In list_keys, it says that the table of `table_key` is locked whole.
 LockKey get_whole_table_key(LockKey table_key) { return ~table_key; }
 
@@ -29,8 +32,12 @@ bool RowLockTable::Holder::covers_lock(uint64_t requester_id, const Lock& lock) 
 }
 
 bool RowLockTable::acquire_locks(const Request& request, std::span<const Lock> locks) {
+  // So that memory is freed faster than it is taken.
+  remove_void_holders(2 * locks.size());
   Owner& owner = owners_[request.owner_id];
   remove_request(owner);
+  // Their release, or the answer that reported them, was lost.
+  if (owner.lock_count > 0 && owner.lock_generation != request.lock_generation) release_claims(owner, 0);
   static_cast<Request&>(owner) = request;
   owner.queue_time =
       request.is_commit ? WallTime{} : request.priority - (owner.claims.empty() ? 0s : kHolderPriorityBoost);
@@ -62,8 +69,7 @@ void RowLockTable::release_locks(uint64_t owner_id, uint64_t min_savepoint_numbe
   const auto found = owners_.find(owner_id);
   if (found == owners_.end()) return;
   remove_request(found->second);
-  remove_claims(found->second,
-                [&](const Lock& lock) { return lock.savepoint_number >= min_savepoint_number; });
+  release_claims(found->second, min_savepoint_number);
   finish_change(found->second);
 }
 
@@ -80,6 +86,7 @@ void RowLockTable::renew_locks(uint64_t owner_id) {
 void RowLockTable::release_all_locks() {
   owners_.clear();
   entries_.clear();
+  bulk_releases_.clear();
   table_keys_.clear();
   deadlines_.clear();
   reservation_count_ = 0;
@@ -87,6 +94,7 @@ void RowLockTable::release_all_locks() {
 
 void RowLockTable::advance_time(TimePoint now) {
   now_ = now;
+  remove_void_holders(kMaxReleaseStepSize);
   while (!deadlines_.empty() && std::get<TimePoint>(*deadlines_.begin()) <= now) {
     const auto [deadline, owner_id, timer] = *deadlines_.begin();
     deadlines_.erase(deadlines_.begin());
@@ -126,7 +134,9 @@ std::vector<LockKey> RowLockTable::list_keys() const {
   const bool lists_rows = entries_.size() <= kMaxListedKeyCount;
   std::vector<LockKey> keys;
   if (lists_rows) {
-    for (const auto& [key, entry] : entries_) keys.push_back(key);
+    for (const auto& [key, entry] : entries_) {
+      if (!get_holders(key).empty()) keys.push_back(key);
+    }
   } else {
     keys.assign(table_keys_.begin(), table_keys_.end());
   }
@@ -175,6 +185,10 @@ size_t RowLockTable::get_lock_count(uint64_t owner_id) const {
   return found == owners_.end() ? 0 : found->second.lock_count;
 }
 
+bool RowLockTable::has_locks(uint64_t owner_id, uint32_t lock_generation) const {
+  return get_lock_count(owner_id) > 0 && owners_.at(owner_id).lock_generation == lock_generation;
+}
+
 bool RowLockTable::is_claimed_by(const Lock& lock, uint64_t owner_id) const {
   return std::ranges::any_of(get_holders(lock.key), [&](const Holder& holder) {
     return holder.covers_lock(owner_id, lock) && holder.is_claimed;
@@ -192,18 +206,51 @@ bool RowLockTable::has_claim(uint64_t owner_id) const {
   return found != owners_.end() && !found->second.claims.empty();
 }
 
-std::span<const RowLockTable::Holder> RowLockTable::get_holders(LockKey key) const {
+RowLockTable::Entry* RowLockTable::find_entry(LockKey key) const {
   const auto found = entries_.find(key);
-  if (found == entries_.end()) return {};
-  return found->second.holders;
+  if (found == entries_.end()) return nullptr;
+  Entry& entry = found->second;
+  if (entry.release_count == release_count_) return &entry;
+  entry.release_count = release_count_;
+  auto& holders = entry.holders;
+  holders.erase(std::remove_if(holders.begin(), holders.end(), std::bind_front(&RowLockTable::is_void, this)),
+                holders.end());
+  entry.intention_count = std::ranges::count(holders, LockKind::kIntention, &Holder::kind);
+  return &entry;
+}
+
+bool RowLockTable::is_void(const Holder& holder) const {
+  const auto [first, last] = bulk_releases_.equal_range(holder.owner_id);
+  return holder.is_claimed && std::any_of(first, last, [&](const auto& release) {
+           return holder.release_count < release.second.number &&
+                  holder.savepoint_number >= release.second.min_savepoint_number;
+         });
+}
+
+void RowLockTable::remove_void_holders(size_t max_count) {
+  for (; max_count > 0 && !bulk_releases_.empty(); --max_count) {
+    std::vector<Lock>& claims = bulk_releases_.begin()->second.claims;
+    const LockKey key = claims.back().key;
+    if (const Entry* entry = find_entry(key);
+        entry != nullptr && entry->holders.empty() && entry->queue.empty())
+      erase_entry(key);
+    claims.pop_back();
+    if (claims.empty()) bulk_releases_.erase(bulk_releases_.begin());
+  }
+}
+
+std::span<const RowLockTable::Holder> RowLockTable::get_holders(LockKey key) const {
+  const Entry* entry = find_entry(key);
+  if (entry == nullptr) return {};
+  return entry->holders;
 }
 
 std::span<const RowLockTable::Holder> RowLockTable::get_competing_holders(const Lock& lock) const {
-  const auto found = entries_.find(lock.key);
-  if (found == entries_.end()) return {};
-  const Entry& entry = found->second;
-  if (lock.kind == LockKind::kIntention && entry.intention_count == entry.holders.size()) return {};
-  return entry.holders;
+  const Entry* entry = find_entry(lock.key);
+  if (entry == nullptr ||
+      (lock.kind == LockKind::kIntention && entry->intention_count == entry->holders.size()))
+    return {};
+  return entry->holders;
 }
 
 bool RowLockTable::is_blocked(const Owner& owner, const Lock& lock) const {
@@ -228,11 +275,13 @@ bool RowLockTable::has_waiter(const Owner& owner, std::span<const Lock> claims) 
 }
 
 void RowLockTable::add_holder(Owner& owner, const Lock& lock, bool is_claimed) {
-  Entry& entry = entries_[lock.key];
+  Entry* found = find_entry(lock.key);
+  Entry& entry = found != nullptr ? *found : entries_[lock.key];
   if (std::ranges::any_of(entry.holders,
                           [&](const Holder& holder) { return holder.covers_lock(owner.owner_id, lock); }))
     return;
-  entry.holders.push_back({owner.owner_id, lock.savepoint_number, lock.kind, lock.strength, is_claimed});
+  entry.holders.push_back(
+      {owner.owner_id, lock.savepoint_number, lock.kind, lock.strength, is_claimed, release_count_});
   if (lock.kind == LockKind::kIntention) ++entry.intention_count;
   if (lock.kind == LockKind::kIntention || lock.kind == LockKind::kTable) table_keys_.insert(lock.key);
   (is_claimed ? owner.claims : owner.grants).push_back(lock);
@@ -240,7 +289,7 @@ void RowLockTable::add_holder(Owner& owner, const Lock& lock, bool is_claimed) {
 }
 
 void RowLockTable::remove_holder(Owner& owner, const Lock& lock, bool is_claimed) {
-  Entry& entry = entries_.at(lock.key);
+  Entry& entry = *find_entry(lock.key);
   *std::ranges::find_if(entry.holders, [&](const Holder& holder) {
     return holder.owner_id == owner.owner_id && holder.kind == lock.kind &&
            holder.strength == lock.strength && holder.savepoint_number == lock.savepoint_number;
@@ -266,6 +315,29 @@ void RowLockTable::remove_claims(Owner& owner, absl::FunctionRef<bool(const Lock
     remove_holder(owner, lock, true);
     return true;
   });
+}
+
+void RowLockTable::release_claims(Owner& owner, uint64_t min_savepoint_number) {
+  const auto is_released = [&](const Lock& lock) { return lock.savepoint_number >= min_savepoint_number; };
+  if (std::cmp_less_equal(std::ranges::count_if(owner.claims, is_released), kMaxReleaseStepSize))
+    return remove_claims(owner, is_released);
+  std::vector<Lock> claims;
+  std::ranges::copy_if(owner.claims, std::back_inserter(claims), is_released);
+  std::erase_if(owner.claims, is_released);
+  for (const Lock& lock : claims) {
+    --(is_reservation(lock) ? reservation_count_ : owner.lock_count);
+    // list_keys may describe the rows by their table.
+    if (lock.kind == LockKind::kIntention || lock.kind == LockKind::kTable)
+      unserved_keys_.push_back(lock.key);
+  }
+  bulk_releases_.emplace(owner.owner_id,
+                         BulkRelease{++release_count_, min_savepoint_number, std::move(claims)});
+  for (const auto& [owner_id, waiter] : owners_) {
+    if (waiter.awaited_lock) unserved_keys_.push_back(waiter.awaited_lock->key);
+  }
+  // The order of `owners_` differs between processes, and the simulator must be deterministic.
+  std::ranges::sort(unserved_keys_);
+  unserved_keys_.erase(std::unique(unserved_keys_.begin(), unserved_keys_.end()), unserved_keys_.end());
 }
 
 void RowLockTable::advance_request(Owner& owner) {
@@ -314,9 +386,11 @@ void RowLockTable::resolve_deadlocks(Owner& owner) {
     absl::flat_hash_set<uint64_t> visited_ids;
     const std::optional<DeadlockVictim> victim = find_deadlock_victim(owner, owner, visited_ids);
     if (!victim) return;
-    remove_claims(*victim->owner,
-                  [&](const Lock& lock) { return !victim->loses_only_reservations || is_reservation(lock); });
-    if (victim->loses_only_reservations) continue;
+    if (victim->loses_only_reservations) {
+      remove_claims(*victim->owner, is_reservation);
+      continue;
+    }
+    release_claims(*victim->owner, 0);
     remove_request(*victim->owner);
     resume_owner(*victim->owner);
   }
@@ -351,20 +425,23 @@ void RowLockTable::finish_change(Owner& owner) {
 }
 
 void RowLockTable::serve_queue(LockKey key) {
-  for (auto found = entries_.find(key); found != entries_.end(); found = entries_.find(key)) {
-    const Entry& entry = found->second;
+  while (const Entry* entry = find_entry(key)) {
     const auto next = std::ranges::find_if(
-        entry.queue, [this](const Owner* waiter) { return !is_blocked(*waiter, *waiter->awaited_lock); });
-    if (next == entry.queue.end()) {
-      if (!entry.holders.empty()) return;
-      table_keys_.erase(key);
-      return entries_.erase(found);
+        entry->queue, [this](const Owner* waiter) { return !is_blocked(*waiter, *waiter->awaited_lock); });
+    if (next == entry->queue.end()) {
+      if (entry->holders.empty()) erase_entry(key);
+      return;
     }
     Owner& owner = **next;
     add_holder(owner, *owner.awaited_lock, false);
     dequeue_owner(owner);
     advance_request(owner);
   }
+}
+
+void RowLockTable::erase_entry(LockKey key) {
+  table_keys_.erase(key);
+  entries_.erase(key);
 }
 
 void RowLockTable::set_deadline(Owner& owner, Timer timer, std::optional<TimePoint> deadline) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -39,7 +40,10 @@ class RowLockTable {
     WallTime priority{};              // The earlier one goes first, and survives a deadlock.
     Duration reservation_duration{};  // Of all its reservations, from the last new one.
     Duration idle_timeout{};          // How long it may block another owner without a renewal.
-    bool is_commit = false;           // A commit precedes all reads, because it releases its locks at once.
+    // The session changes it with each attempt to take a first lock. An owner loses its locks only all at
+    // once, so the table that has this generation has all locks that the session knows of.
+    uint32_t lock_generation = 0;
+    bool is_commit = false;  // A commit precedes all reads, because it releases its locks at once.
     bool ignores_reservations = false;
     // Its locks depend on which rows are available, so it waits only for the first one that is not.
     bool has_tried_locks = false;
@@ -62,7 +66,7 @@ class RowLockTable {
   void renew_locks(uint64_t owner_id);
   // Also forgets all requests.
   void release_all_locks();
-  // Sets the current time and releases what has expired.
+  // Sets the current time, releases what has expired, and frees some of the memory of large releases.
   void advance_time(TimePoint now);
   // The owners whose waits have ended since the last call. Each must repeat its request.
   [[nodiscard]] std::vector<uint64_t> take_resumed_owners() { return std::exchange(resumed_owners_, {}); }
@@ -86,6 +90,7 @@ class RowLockTable {
   [[nodiscard]] std::vector<UnavailableRow> list_unavailable_rows(uint64_t owner_id) const;
   // The number of the owner's claims other than reservations.
   [[nodiscard]] size_t get_lock_count(uint64_t owner_id) const;
+  [[nodiscard]] bool has_locks(uint64_t owner_id, uint32_t lock_generation) const;
   // Whether the owner has claimed `lock` or a stronger one.
   [[nodiscard]] bool is_claimed_by(const Lock& lock, uint64_t owner_id) const;
   [[nodiscard]] bool is_reserved_by_other(LockKey key, uint64_t owner_id) const;
@@ -118,10 +123,12 @@ class RowLockTable {
     LockKind kind{};
     sql::LockStrength strength{};
     bool is_claimed = false;
+    uint32_t release_count = 0;  // That of the table when it was added.
   };
   struct Entry {
     absl::InlinedVector<Holder, 1> holders;
-    size_t intention_count = 0;  // Of `holders`.
+    uint32_t intention_count = 0;  // Of `holders`.
+    uint32_t release_count = 0;    // That of the table when `holders` last had no void one.
     absl::btree_set<Owner*, QueueOrder> queue;
   };
   struct DeadlockVictim {
@@ -129,6 +136,19 @@ class RowLockTable {
     bool loses_only_reservations = false;
   };
 
+  // Removing many holders in one step would stall the writer. They are void at once, and stay in their
+  // entries until find_entry meets them.
+  struct BulkRelease {
+    uint32_t number = 0;  // It covers the claims with a lower Holder::release_count.
+    uint64_t min_savepoint_number = 0;
+    std::vector<Lock> claims;  // Whose entries have not been visited.
+  };
+
+  // Removes the void holders of the entry. nullptr if there is no entry.
+  [[nodiscard]] Entry* find_entry(LockKey key) const;
+  [[nodiscard]] bool is_void(const Holder& holder) const;
+  // Visits the entries of up to `max_count` claims of `bulk_releases_`.
+  void remove_void_holders(size_t max_count);
   [[nodiscard]] std::span<const Holder> get_holders(LockKey key) const;
   // Like get_holders, but empty if they are all intentions, as `lock` is.
   [[nodiscard]] std::span<const Holder> get_competing_holders(const Lock& lock) const;
@@ -140,6 +160,8 @@ class RowLockTable {
   void remove_holder(Owner& owner, const Lock& lock, bool is_claimed);
   void claim_locks(Owner& owner, std::span<const Lock> locks);
   void remove_claims(Owner& owner, absl::FunctionRef<bool(const Lock&)> should_remove);
+  // Removes the claims with at least `min_savepoint_number`, without visiting their entries if they are many.
+  void release_claims(Owner& owner, uint64_t min_savepoint_number);
   // Grants the requested locks up to the first unavailable one, and then either queues or resumes `owner`.
   void advance_request(Owner& owner);
   void enqueue_owner(Owner& owner, Lock lock);
@@ -153,14 +175,17 @@ class RowLockTable {
   // Ends each change: serves the queues of `unserved_keys_`, and removes what is unused, possibly `owner`.
   void finish_change(Owner& owner);
   void serve_queue(LockKey key);
+  void erase_entry(LockKey key);
   void expire_timer(Owner& owner, Timer timer);
   void set_deadline(Owner& owner, Timer timer, std::optional<TimePoint> deadline);
 
   TimePoint now_;
   absl::node_hash_map<uint64_t, Owner> owners_;
-  absl::flat_hash_map<LockKey, Entry> entries_;
-  absl::btree_set<LockKey> table_keys_;  // Of `entries_`.
-  size_t reservation_count_ = 0;         // Of the claims.
+  mutable absl::flat_hash_map<LockKey, Entry> entries_;        // Queries remove void holders.
+  absl::btree_multimap<uint64_t, BulkRelease> bulk_releases_;  // By owner.
+  uint32_t release_count_ = 0;                                 // The last BulkRelease::number.
+  absl::btree_set<LockKey> table_keys_;                        // Of `entries_`.
+  size_t reservation_count_ = 0;                               // Of the claims.
   absl::flat_hash_set<LockKey> remote_keys_;
   absl::btree_set<std::tuple<TimePoint, uint64_t, Timer>> deadlines_;
   std::vector<LockKey> unserved_keys_;

@@ -193,5 +193,36 @@ TEST_F(RowLockTableTest, RandomRequestsAreExclusiveAndNeverDeadlock) {
   }
 }
 
+TEST_F(RowLockTableTest, LargeReleaseTakesEffectAtOnceAndKeepsOtherAndLaterClaims) {
+  std::vector<Lock> locks;
+  for (LockKey key = 1; key <= 20'000; ++key)
+    locks.push_back({key, LockKind::kRow, sql::LockStrength::kShare, 5});
+  ASSERT_TRUE(acquire_keys(1, {0}) && acquire_locks(1, locks) && acquire_locks(2, {locks[1]}));
+  ASSERT_FALSE(acquire_keys(3, {1}));
+  table_.release_locks(1, 5);
+  EXPECT_THAT(table_.take_resumed_owners(), ElementsAre(3));
+  EXPECT_EQ(table_.get_lock_count(1), 1);
+  ASSERT_TRUE(acquire_locks(1, {locks[2]}));
+  const auto list_claimed_keys = [&] {
+    std::vector<LockKey> keys;
+    for (LockKey key = 0; key <= 10; ++key) {
+      if (table_.has_conflict({4}, {key})) keys.push_back(key);
+    }
+    return keys;
+  };
+  EXPECT_THAT(list_claimed_keys(), ElementsAre(0, 2, 3));
+  for (int step = 0; step < 100; ++step) table_.advance_time({});
+  EXPECT_THAT(list_claimed_keys(), ElementsAre(0, 2, 3));
+  EXPECT_THAT(table_.list_keys(), ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(RowLockTableTest, RequestOfAnotherGenerationVoidsTheEarlierLocks) {
+  ASSERT_TRUE(acquire_keys(1, {10}) && acquire_keys(2, {20}));
+  EXPECT_TRUE(table_.has_locks(1, 0));
+  EXPECT_FALSE(table_.has_locks(1, 1));
+  ASSERT_FALSE(table_.acquire_locks({.owner_id = 1, .lock_generation = 1}, std::array{Lock{20}}));
+  EXPECT_FALSE(table_.has_locks(1, 1) || table_.has_conflict({3}, {10}));
+}
+
 }  // namespace
 }  // namespace redoguard

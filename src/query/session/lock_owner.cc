@@ -25,9 +25,12 @@ void add_distinct_key(std::vector<Key>& keys, Key key) {
 
 LockRequest LockOwner::make_request(ProgramKind kind, WallTime transaction_time) {
   if (owner_id_ == 0) context_.activity.lock_owner_id = owner_id_ = context_.environment.random() | 1;
+  if (!has_locks() && (kind == ProgramKind::kLockingRead || kind == ProgramKind::kLockRows))
+    ++lock_generation_;
   return {.kind = kind,
           .needs_coordinator = may_have_entry_,
           .has_locks = has_locks(),
+          .lock_generation = lock_generation_,
           .owner_id = owner_id_,
           .priority = conflict_count_ > 0 ? first_attempt_time_ : transaction_time,
           .reservation_duration = std::clamp(kDurationFactor * attempt_duration_, kMinReservationDuration,
@@ -62,7 +65,9 @@ TimePoint LockOwner::renew_locks() {
 
 void LockOwner::record_result(const LockRequest& request, const CommitResult& result) {
   if (result.outcome == CommitOutcome::kCommitted) has_new_conflict_ = false;
-  if (!may_have_entry_ || !has_output(result)) return;
+  if (!may_have_entry_) return;
+  may_have_unknown_locks_ |= !has_output(result) || has_status(result, ProgramStatus::kLockLost);
+  if (!has_output(result)) return;
   confirmation_time_ = TimePoint::clock::now();
   has_lost_locks_ |= has_locks() && has_status(result, ProgramStatus::kLockLost);
   if (request.kind == ProgramKind::kLockingRead && !first_read_time_) first_read_time_ = confirmation_time_;
@@ -70,24 +75,29 @@ void LockOwner::record_result(const LockRequest& request, const CommitResult& re
     forget_entry();
 }
 
-bool LockOwner::forget_locks(uint64_t savepoint_number) {
-  if (!has_locks() || locks_.max_number < savepoint_number) return false;
+std::optional<LockRequest> LockOwner::forget_locks(uint64_t savepoint_number) {
+  if (!has_locks() || locks_.max_number < savepoint_number) return std::nullopt;
+  LockRequest request = make_request(ProgramKind::kReleaseLocks);
   locks_.max_number = savepoint_number - 1;
   if (locks_.is_empty()) {
     locks_ = {};
     has_lost_locks_ = false;
   }
-  return true;
+  return request;
 }
 
 void LockOwner::release_locks() {
+  Engine& engine = context_.environment.engine;
   if (may_have_entry_) {
-    // A commit without statements.
-    LockRequest request = make_request(ProgramKind::kCommit);
-    request.has_locks = false;
-    context_.environment.engine.submit_commit(build_lock_request(request), [](const CommitResult&) {});
+    // A program, because it must precede the session's next request.
+    engine.submit_commit(
+        build_lock_request(make_request(ProgramKind::kReleaseLocks), encode_value(uint64_t{0})),
+        [&engine, owner_id = owner_id_](const CommitResult& result) {
+          if (!has_status(result, ProgramStatus::kCompleted)) engine.release_locks(owner_id);
+        });
     forget_entry();
   }
+  if (std::exchange(may_have_unknown_locks_, false)) engine.release_locks(owner_id_);
   owner_id_ = 0;
 }
 

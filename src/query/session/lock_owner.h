@@ -32,8 +32,9 @@ class LockOwner {
   void record_locks(const SavepointRange& new_locks) { locks_.merge_from(new_locks); }
   // Called with each answer to `request` that ends its wait.
   void record_result(const LockRequest& request, const CommitResult& result);
-  // For ROLLBACK TO. Returns whether the coordinator may have locks with at least `savepoint_number`.
-  [[nodiscard]] bool forget_locks(uint64_t savepoint_number);
+  // For ROLLBACK TO. Returns the request that releases the locks with at least `savepoint_number`, if any
+  // exist.
+  [[nodiscard]] std::optional<LockRequest> forget_locks(uint64_t savepoint_number);
   void release_locks();
 
   [[nodiscard]] bool has_locks() const { return !locks_.is_empty(); }
@@ -62,7 +63,10 @@ class LockOwner {
   // Of the current transaction.
   uint64_t owner_id_ = 0;  // 0 until it submits a program.
   bool may_have_entry_ = false;
+  // An answer was lost, or came from an instance without the locks. So any instance may have some.
+  bool may_have_unknown_locks_ = false;
   SavepointRange locks_;
+  uint32_t lock_generation_ = 0;  // See RowLockTable::Request.
   bool has_lost_locks_ = false;
   TimePoint renewal_time_;
   TimePoint confirmation_time_;

@@ -257,8 +257,8 @@ bool ProgramSubmitter::confirm_locks(ProgramKind kind) {
 }
 
 void ProgramSubmitter::release_savepoint_locks(uint64_t savepoint_number) {
-  if (lock_owner_.forget_locks(savepoint_number))
-    submit_lock_request(lock_owner_.make_request(ProgramKind::kReleaseLocks), encode_value(savepoint_number));
+  if (const std::optional<LockRequest> request = lock_owner_.forget_locks(savepoint_number))
+    submit_lock_request(*request, encode_value(savepoint_number));
 }
 
 }  // namespace redoguard

@@ -61,5 +61,30 @@ TEST_P(StalledPrimaryTest, StandbyTakesOverWhenTheLeaseOfTheLastInstanceHasExpir
 
 INSTANTIATE_TEST_SUITE_P(Loop, StalledPrimaryTest, testing::Values("log", "writer"));
 
+// Another instance may have replaced it and committed.
+TEST(PausedInstanceTest, ValidatesNoPagesWithoutItsLeases) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.workload.stop_clients();
+        scenario.run_for(1s);
+        Instance& instance = *scenario.cluster.get_node(kStalledHost).instance;
+        const auto validate_pages = [&] {
+          bool is_valid = false;
+          // Without peers the callback runs inside the call.
+          instance.validate_pages(instance.get_snapshot_source().get_commit_point().value(), {},
+                                  [&is_valid](bool result) { is_valid = result; });
+          return is_valid;
+        };
+        EXPECT_TRUE(scenario.environment.get_scheduler().run_until(
+            [&] { return instance.get_snapshot_source().get_commit_point() && validate_pages(); }, 10s));
+        scenario.cluster.pause_host(kStalledHost);
+        scenario.run_for(2s);
+        EXPECT_FALSE(validate_pages());
+        scenario.cluster.resume_host(kStalledHost);
+        scenario.workload.start_clients();
+      },
+      make_stalled_log_options(1, false));
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -37,6 +37,18 @@ void MemoryEngine::release_all_locks() {
   executor_->release_all_locks();
 }
 
+void MemoryEngine::switch_coordinator() {
+  const std::lock_guard lock(mutex_);
+  executor_.swap(other_executor_);
+}
+
+void MemoryEngine::release_locks(uint64_t owner_id) {
+  const std::lock_guard lock(mutex_);
+  executor_->release_locks(owner_id);
+  other_executor_->release_locks(owner_id);
+  resume_programs();
+}
+
 void MemoryEngine::run_submission(Submission submission) {
   uint64_t wait_id = 0;
   CommitResult result = run_program(submission, wait_id);
@@ -134,10 +146,10 @@ CommitResult MemoryEngine::run_program(const Submission& submission, uint64_t& w
   }
   Bytes output;
   Bytes record;
+  ProgramOutcome outcome;
   const auto execute_program = [&] {
     output.clear();
-    const ProgramOutcome outcome =
-        executor_->execute_program(submission.program.get_span(), {}, pages_.get_context(), output);
+    outcome = executor_->execute_program(submission.program.get_span(), {}, pages_.get_context(), output);
     wait_id = outcome.wait_id;
     if (!outcome.should_commit && !pages_.is_incomplete()) throw RolledBack{};
   };
@@ -147,6 +159,7 @@ CommitResult MemoryEngine::run_program(const Submission& submission, uint64_t& w
   } catch (const RolledBack&) {
     return {CommitOutcome::kRolledBack, {}, output};
   }
+  executor_->release_locks(outcome.lock_owner_id);
   ++scn_.value;
   ByteSpan records = record;
   for (ByteSpan changes = take_record(records).changes; !changes.empty();) {

@@ -50,6 +50,8 @@ class MemoryEngine final : public Engine, SnapshotSource {
   void answer_suspended_programs();
   // As the writer does at a membership change.
   void release_all_locks();
+  // Later programs run on the other one of two executors. Each keeps its locks.
+  void switch_coordinator();
   [[nodiscard]] Counters get_counters() const;
 
   [[nodiscard]] Access get_access() const override;
@@ -61,6 +63,7 @@ class MemoryEngine final : public Engine, SnapshotSource {
   void confirm_read(const CommitPoint& snapshot, const ScnVector& dependencies,
                     std::function<void(Result<>)> callback) override;
   void submit_commit(CommitRequest request, CommitCallback callback) override;
+  void release_locks(uint64_t owner_id) override;
 
  private:
   struct Submission {
@@ -95,6 +98,7 @@ class MemoryEngine final : public Engine, SnapshotSource {
   Behavior behavior_;
   Counters counters_;
   std::unique_ptr<ProgramExecutor> executor_ = make_sql_program_executor();
+  std::unique_ptr<ProgramExecutor> other_executor_ = make_sql_program_executor();
   MemoryPages pages_{{.has_outdated_hints = true, .missing_probability = 0.2}};
   Scn scn_{1};
   Scn locking_scn_;
