@@ -285,3 +285,15 @@ def test_backup_fails_if_it_reaches_only_an_outdated_standby(start_cluster):
         cluster.run_dev("kill", process)
     result = backup.run_command("--timeout", "3s", check=False)
     assert result.returncode == 1, result.stdout
+
+
+def test_backup_without_etcd_needs_the_write_lease_of_the_primary(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    backup = Backup(cluster)
+    create_marker_table(cluster, "payments")
+    for site in "abc":
+        cluster.run_dev("kill", f"{site}.etcd")
+    backup.run_command()
+    cluster.run_dev("kill", "a.1")
+    result = backup.run_command("--timeout", "3s", check=False)
+    assert result.returncode == 1 and "is known to hold them all" in result.stderr

@@ -42,6 +42,12 @@ def test_restore_uses_the_intact_blocks_of_a_copy(start_cluster):
             os.truncate(file, copied_sizes.get(file, 0))
         assert copied_scn <= backup.get_listing()["series"][-1]["last_scn"] < lost_scn
         assert_later_targets_are_refused(target)
+        summary = cluster.run_command(
+            "restore", backup.directory, "--test", "--work-directory", backup.directory.parent
+        ).stdout
+        assert f"restored to SCN {backup.get_listing()['series'][-1]['last_scn']} " in summary
+        with pytest.raises(RuntimeError, match=f"cannot restore to SCN {lost_scn}:"):
+            target.run_command("restore", backup.directory, "--to-scn", f"0{lost_scn}")
         assert backup.dump_redo("--to-scn", copied_scn)[-1]["scn"] == copied_scn
         with pytest.raises(RuntimeError, match="is truncated"):
             backup.dump_redo()
@@ -50,3 +56,13 @@ def test_restore_uses_the_intact_blocks_of_a_copy(start_cluster):
         target.run_command("restore", backup.directory, "--to-scn", copied_scn)
         rows = target.execute_statement("a.1", "SELECT note FROM payments ORDER BY row_id")
         assert rows == [(marker,), ("copied",)]
+
+
+def test_restore_keeps_the_cluster_version(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    backup = Backup(cluster)
+    expected_text = cluster.run_command("upgrade", "finalize").stdout
+    backup.run_command()
+    cluster.run_dev("down")
+    with backup.restore_copy("--to-scn", backup.get_listing()["series"][-1]["last_scn"]) as copy:
+        assert expected_text in copy.run_command("upgrade", "check")

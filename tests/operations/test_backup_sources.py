@@ -66,6 +66,19 @@ def test_backup_checks_a_partly_deleted_frame_that_only_its_source_holds(start_c
     assert query_newest_state(backup, "SELECT content FROM documents") == [(LARGE_VALUE,)]
 
 
+def test_backup_does_not_take_equal_damage_on_two_sites_for_a_value(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    backup = Backup(cluster)
+    insert_large_value(cluster)
+    wait_for_checkpoints(cluster, "a", "abc")
+    for site in "ac":
+        redo_file = get_data_directory(cluster, site) / "redo-000000"
+        with redo_file.open("r+b") as file:
+            file.write(bytes(redo_file.read_bytes().index(VALUE_MARKER) + len(VALUE_MARKER)))
+    backup.run_command()
+    assert query_newest_state(backup, "SELECT content FROM documents") == [(LARGE_VALUE,)]
+
+
 def test_backup_has_the_pages_beyond_a_shortened_data_file(start_cluster):
     cluster = start_cluster(instance_count=1, settings=SETTINGS)
     backup = Backup(cluster)

@@ -62,6 +62,7 @@ def test_backup_survives_a_failover_and_an_outage_of_the_store(start_cluster, ob
     assert "do not permit this command" in read_refusal("failover", "--to", "b")
     assert "SignatureDoesNotMatch" in read_refusal("backup", URL, AWS_SECRET_ACCESS_KEY="wrong")
     assert "NoSuchBucket" in read_refusal("backup", "s3://absent/prefix")
+    assert "no site was retaining" in run_command("backup", "s3://absent/prefix", "--release")
 
     endpoints = cluster.get_endpoints("a") + cluster.get_endpoints("b")
     arguments = ["--rate", 300, "--accounts", 2000, "--connections", 8, "--warmup", 0]
@@ -91,6 +92,8 @@ def test_backup_survives_a_failover_and_an_outage_of_the_store(start_cluster, ob
     assert "is encrypted" in read_refusal("backup", URL, "--list", REDOGUARD_BACKUP_KEY_FILE="")
 
     listing = object_store.send_request("GET", "").decode()
-    first_part = re.findall(r"<Key>[^<]*/(blocks-[^<]*)</Key>", listing)[0]
-    object_store.send_request("DELETE", f"/clearing%20house/%C3%A9t%C3%A9/{first_part}")
-    assert first_part.split("/")[0] in read_refusal("backup", URL, "--verify")
+    # A large part may have replaced the first small one, which then stays for a while.
+    first_parts = re.findall(r"<Key>[^<]*/(blocks-\d+/0+-\d+)</Key>", listing)
+    for part in first_parts:
+        object_store.send_request("DELETE", f"/clearing%20house/%C3%A9t%C3%A9/{part}")
+    assert first_parts[0].split("/")[0] in read_refusal("backup", URL, "--verify")

@@ -39,3 +39,9 @@ def test_url_is_refused_as_a_path(tmp_path, arguments):
 @pytest.mark.parametrize("option", ["--expire", "--timeout", "--follow --base-interval"])
 def test_month_is_refused_as_a_duration(tmp_path, option):
     assert_usage_error(tmp_path, f"backup archive {option} 1M", 'invalid duration "1M"')
+
+
+@pytest.mark.parametrize("value", ["0x10", "-1", "1e3"])
+@pytest.mark.parametrize("arguments", ["restore archive --to-scn", "redo dump --from-scn", "instance --id"])
+def test_integer_must_be_decimal(tmp_path, arguments, value):
+    assert_usage_error(tmp_path, f"{arguments}={value}", f'"{value}" is not a decimal integer')

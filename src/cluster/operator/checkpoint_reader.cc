@@ -18,6 +18,7 @@ CheckpointReader::CheckpointReader(OperatorContext& context, std::string site, c
               status.view.record.configuration.database_id,
               {status.view.storage_start_id, status.view.record.revision}},
       epoch_(status.view.record.configuration.epoch),
+      cuts_(status.view.record.configuration.cuts),
       checks_(std::move(checks)) {}
 
 bool CheckpointReader::is_open_on(const StorageStatus& status) const {
@@ -100,9 +101,9 @@ Task<Result<>> CheckpointReader::verify_pages(const std::vector<PageId>& ascendi
   co_return get_outcome(page_ids);
 }
 
-Result<> CheckpointReader::verify_values() {
+Result<> CheckpointReader::verify_values(const std::vector<StreamRange>& ranges) {
   if (!checks_.check_values) return {};
-  return checks_.check_values(source_.site).map([this] { source_.context.restart_timeout(); });
+  return checks_.check_values(source_.site, ranges).map([this] { source_.context.restart_timeout(); });
 }
 
 Task<Result<>> CheckpointReader::verify_database(PageId page_limit) {
@@ -114,7 +115,7 @@ Task<Result<>> CheckpointReader::verify_database(PageId page_limit) {
     if (!outcome) co_return outcome;
   }
   are_pages_verified_ = true;
-  const Result<> outcome = are_values_verified_ ? Result<>() : verify_values();
+  const Result<> outcome = are_values_verified_ ? Result<>() : verify_values({});
   are_values_verified_ = outcome.has_value();
   co_return outcome;
 }
@@ -172,8 +173,8 @@ Task<Result<>> CheckpointReader::read_pages(const std::vector<PageId>& ascending
 }
 
 // The verification says nothing about the values of rows that were removed since the checkpoint.
-Result<> CheckpointReader::verify_values_during_read() {
-  if (Result<> outcome = verify_values(); !outcome) {
+Result<> CheckpointReader::verify_values_during_read(const std::vector<StreamRange>& ranges) {
+  if (Result<> outcome = verify_values(ranges); !outcome) {
     are_values_verified_ = false;
     return outcome;
   }
@@ -205,7 +206,7 @@ Task<Result<std::vector<StreamRange>>> CheckpointReader::list_value_ranges(Value
 }
 
 void CheckpointReader::select_values(const std::vector<StreamRange>& ranges, ValueReadOptions options) {
-  value_reader_.emplace(source_, ranges, std::move(options),
+  value_reader_.emplace(source_, cuts_, ranges, std::move(options),
                         std::bind_front(&CheckpointReader::verify_values_during_read, this),
                         are_values_verified_);
 }

@@ -1,6 +1,7 @@
 #include "cluster/operator/checkpoint_reader.h"
 
 #include "cluster/operator/pending_writes.h"
+#include "cluster/operator/segment_transfer.h"
 #include "cluster/storage/test_fixture.h"
 
 namespace redoguard::storage {
@@ -173,7 +174,8 @@ TEST_F(CheckpointReaderTest, ReturnsARepairedValueAndFailsWithoutARepair) {
     site.disk.flip_bit(kFirstContainer, references[0].position.offset.value + 1);
     is_corrupt = !is_corrupt;
   };
-  checks.check_values = [&](const std::string& /*site*/) -> Result<> {
+  checks.check_values = [&](const std::string& /*site*/,
+                            const std::vector<StreamRange>& /*ranges*/) -> Result<> {
     if (is_corrupt && !can_repair) return make_error(ErrorCode::kCorruption, "no intact copy");
     if (is_corrupt) flip_value_bit();
     return {};
@@ -192,6 +194,42 @@ TEST_F(CheckpointReaderTest, ReturnsARepairedValueAndFailsWithoutARepair) {
     EXPECT_TRUE(can_repair ? bytes == expected_frames : get_error_code(bytes) == ErrorCode::kCorruption);
     EXPECT_EQ(reader->get_consistent_scn(), can_repair ? kUnusedScn : Scn{});
   }
+}
+
+TEST_F(CheckpointReaderTest, ChecksTheReferencesIntoValidFramesOfADroppedHistory) {
+  std::vector<StreamRange> checked_ranges;
+  checks.check_values = [&](const std::string& /*site*/, const std::vector<StreamRange>& ranges) -> Result<> {
+    checked_ranges = ranges;
+    if (ranges.empty()) return {};
+    return make_error(ErrorCode::kCorruption, "no intact copy");
+  };
+  StorageStatus status = site.get_status();
+  status.view.record.configuration.cuts.push_back({Epoch{1}, {{}, {}}, {}});
+  for (const bool verifies_first : {false, true}) {
+    reader.emplace(context, site.settings.site, status, checks);
+    ASSERT_TRUE(!verifies_first || run_task(reader->verify_database({4})));
+    ASSERT_TRUE(run_task(reader->select_checkpoint(status.checkpoint)));
+    EXPECT_EQ(get_error_code(read_values()), ErrorCode::kCorruption);
+    EXPECT_EQ(get_total_size(checked_ranges), expected_frames.size());
+  }
+}
+
+TEST_F(CheckpointReaderTest, EqualCopyDoesNotConfirmBytesWithoutAFrameHeader) {
+  const uint64_t headless_size = expected_frames.size();
+  ASSERT_TRUE(write_checkpoint(append_values(1, kPageSize)));
+  site.disk.flip_bit(kFirstContainer, offsetof(FrameHeader, offset) + 2);
+  std::vector<StreamRange> checked_ranges;
+  checks.check_values = [&](const std::string& /*site*/, const std::vector<StreamRange>& ranges) -> Result<> {
+    checked_ranges = ranges;
+    return make_error(ErrorCode::kCorruption, "no intact copy");
+  };
+  open_reader();
+  reader->select_values(run_task(reader->list_value_ranges({})).value(), {kMebibyte, {site.settings.site}});
+  const ValueBatch batch = run_task(reader->read_values()).value();
+  ASSERT_FALSE(batch.parts.empty());
+  EXPECT_EQ(batch.parts.front().position.offset.value, headless_size);
+  EXPECT_EQ(get_error_code(run_task(reader->read_values())), ErrorCode::kCorruption);
+  EXPECT_EQ(get_total_size(checked_ranges), headless_size);
 }
 
 }  // namespace

@@ -212,6 +212,28 @@ Task<Result<>> copy_database(SiteCopy& copy) {
   }
 }
 
+// Otherwise a backup whose command is stopped, or does not reach the new site, disappears from `status` and
+// loses its redo once every site has been replaced.
+Task<Result<>> copy_backup_holds(SiteCopy& copy) {
+  const auto is_followed = [](const RetentionHold& hold) { return hold.backup && hold.backup->is_followed; };
+  if (std::ranges::none_of(copy.source.storage.holds, is_followed)) co_return Result<>();
+  const Duration timeout = copy.context.get_request_timeout();
+  const Result<SiteStatus> source =
+      co_await copy.context.clients.fetch_site_status(copy.record.configuration.primary_site, timeout);
+  if (!source) co_return get_outcome(source);
+  for (const RetentionHold& hold : source->storage.holds) {
+    if (!is_followed(hold)) continue;
+    // The target cannot continue a base backup that began before its checkpoint.
+    const StoreHold request{make_backup_hold(*hold.backup, hold.epoch, hold.offsets), HoldScope::kExplicit,
+                            copy.record.configuration.database_id};
+    const Result<StorageStatus> status =
+        co_await copy.context.clients.send_storage_request(copy.site, request, timeout);
+    if (!status && status.error().code != ErrorCode::kLimitExceeded)
+      co_return make_retryable(get_outcome(status));
+  }
+  co_return Result<>();
+}
+
 }  // namespace
 
 Task<Result<>> attempt_seed(SiteCopy& copy) {
@@ -262,6 +284,7 @@ Task<Result<>> attempt_seed(SiteCopy& copy) {
   if (!can_resume) outcome = co_await begin_seed(copy);
   copy.has_begun_seed = target.is_empty();
   if (outcome && !target.control.copy->are_pages_copied) outcome = co_await copy_database(copy);
+  if (outcome) outcome = co_await copy_backup_holds(copy);
   if (outcome) outcome = co_await open_standby(copy);
   co_return outcome;
 }

@@ -6,13 +6,15 @@
 
 #include "common/base/result.h"
 #include "common/redo/page_range.h"
+#include "common/redo/value_reference.h"
 
 namespace redoguard {
 
 // The checks that need the tables of a site. They may block the loop.
 struct TableChecks {
-  // Has the site verify and repair each value that a row references. Without it, only frames are verified.
-  std::function<Result<>(const std::string& site)> check_values;
+  // Has the site verify and repair each value that a row references and that overlaps one of the ascending
+  // ranges, or every one if there are no ranges. Without it, only frames are verified.
+  std::function<Result<>(const std::string& site, const std::vector<StreamRange>&)> check_values;
   // Returns an SCN at which all these pages are unused, or nothing if one is in use. Without it, all count as
   // used.
   std::function<Result<std::optional<Scn>>(const std::string& site, const std::vector<PageId>&)>

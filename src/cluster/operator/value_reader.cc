@@ -4,6 +4,7 @@
 
 #include "cluster/operator/segment_transfer.h"
 #include "common/base/checksum.h"
+#include "common/protocol/kept_frames.h"
 
 namespace redoguard {
 namespace {
@@ -17,44 +18,37 @@ std::vector<StreamRange> list_ranges(const SegmentParts& parts) {
   return ranges;
 }
 
-// Returns the checker after `parts`, or nothing if a frame is corrupt.
-std::optional<SegmentChecker> check_frames(const SegmentParts& parts) {
-  SegmentChecker checker;
-  for (const auto& [position, bytes] : parts) {
-    if (!checker.check_bytes(position, bytes.get_span())) return std::nullopt;
-  }
-  return checker;
-}
-
-bool has_only_intact_frames(const SegmentParts& parts) {
-  const std::optional<SegmentChecker> checker = check_frames(parts);
-  if (!checker) return false;
-  uint64_t intact_size = 0;
-  for (const IntactFrames& frames : checker->get_intact_frames())
-    intact_size += get_total_size({&frames.range, 1});
-  return intact_size == get_total_size(list_ranges(parts));
-}
-
-// Whether the whole frames of `parts` are intact, and its other bytes equal those of `other`, which has the
-// same ranges.
-bool is_confirmed_by(const SegmentParts& parts, const SegmentParts& other) {
-  const std::optional<SegmentChecker> checker = check_frames(parts);
-  if (!checker) return false;
-  for (size_t index = 0; index < parts.size(); ++index) {
-    const auto& [start, bytes] = parts[index];
-    for (uint64_t offset = 0; offset < bytes.size(); offset += kFrameAlignment) {
-      const ValuePosition position{start.stream, {start.offset.value + offset}};
-      const auto contains_block = [&](const StreamRange& range) {
-        return range.stream == position.stream && range.start <= position.offset &&
-               position.offset < range.end;
-      };
-      if (bytes.get_span().substr(offset, kFrameAlignment) !=
-              other[index].bytes.get_span().substr(offset, kFrameAlignment) &&
-          std::ranges::none_of(checker->get_intact_frames(), contains_block, &IntactFrames::range))
-        return false;
+// Removes the bytes in the ascending `ranges` from `parts`, and returns them.
+SegmentParts take_ranges(SegmentParts& parts, const std::vector<StreamRange>& ranges) {
+  SegmentParts taken;
+  for (const SegmentPart& part : std::exchange(parts, {})) {
+    const auto [stream, start, end] = part.get_range();
+    RedoOffset offset = start;
+    const auto move_bytes = [&, stream = stream, start = start](RedoOffset limit, SegmentParts& target) {
+      if (limit <= offset) return;
+      target.push_back(
+          {{stream, offset}, part.bytes.get_slice(offset.value - start.value, limit.value - offset.value)});
+      offset = limit;
+    };
+    for (const StreamRange& range : ranges) {
+      if (range.stream != stream) continue;
+      move_bytes(std::min(range.start, end), parts);
+      move_bytes(std::min(range.end, end), taken);
     }
+    move_bytes(end, parts);
   }
-  return true;
+  return taken;
+}
+
+// Removes the whole frames of the current history that match their checksums from `parts`, and returns them.
+SegmentParts take_intact_frames(SegmentParts& parts, const std::vector<EpochCut>& cuts) {
+  SegmentChecker checker;
+  for (const auto& [position, bytes] : parts) std::ignore = checker.check_bytes(position, bytes.get_span());
+  std::vector<StreamRange> ranges;
+  for (const IntactFrames& frames : checker.get_intact_frames()) {
+    if (is_kept_by_cuts(frames, cuts)) ranges.push_back(frames.range);
+  }
+  return take_ranges(parts, ranges);
 }
 
 uint32_t compute_parts_checksum(const SegmentParts& parts) {
@@ -65,10 +59,11 @@ uint32_t compute_parts_checksum(const SegmentParts& parts) {
 
 }  // namespace
 
-ValueReader::ValueReader(SourceClient source, const std::vector<StreamRange>& ranges,
-                         ValueReadOptions options, std::function<Result<>()> verify_values,
-                         bool are_values_verified)
+ValueReader::ValueReader(SourceClient source, std::vector<EpochCut> cuts,
+                         const std::vector<StreamRange>& ranges, ValueReadOptions options,
+                         ReferenceCheck verify_values, bool are_values_verified)
     : source_(std::move(source)),
+      cuts_(std::move(cuts)),
       options_(std::move(options)),
       verify_values_(std::move(verify_values)),
       are_values_verified_(are_values_verified),
@@ -137,30 +132,36 @@ Task<Result<>> ValueReader::read_next_ranges(ValueBatch& batch) {
     unread_size_ -= size;
     pending_reads_.pop_front();
   }
-  bool is_intact = true;
-  for (const SegmentPart& part : std::span(parts).subspan(withheld_count))
-    is_intact = checker_.check_bytes(part.position, part.bytes.get_span()) && is_intact;
-  const bool ends_inside_frame = is_intact && unread_size_ != 0 && !withhold_partial_frame(parts);
-  is_intact = is_intact && (are_values_verified_ || has_only_intact_frames(parts));
-  if (!is_intact && provisional_batches_.empty()) is_intact = co_await compare_with_other_sites(parts);
-  if (!is_intact) co_return co_await defer_parts(parts);
+  const bool is_intact = continue_frame_check(std::span(parts).subspan(withheld_count));
+  const bool ends_inside_frame = unread_size_ != 0 && !withhold_partial_frame(parts);
+  if (!is_intact || !are_values_verified_) {
+    batch.parts = take_intact_frames(parts, cuts_);
+    co_await read_from_other_sites(parts, batch.parts);
+    std::ranges::move(std::exchange(provisional_batches_, {}), std::back_inserter(deferred_batches_));
+    if (!parts.empty()) deferred_batches_.push_back({list_ranges(parts), compute_parts_checksum(parts)});
+    co_return Result<>();
+  }
   std::erase_if(provisional_batches_, [this](const DeferredBatch& provisional) {
     const StreamRange& range = provisional.ranges.back();
     return ValuePosition{range.stream, range.end} <= checker_.get_unchecked_start();
   });
-  if (ends_inside_frame && are_values_verified_)
-    provisional_batches_.push_back({list_ranges(parts), compute_parts_checksum(parts)});
+  if (ends_inside_frame) provisional_batches_.push_back({list_ranges(parts), compute_parts_checksum(parts)});
   batch.parts = std::move(parts);
   co_return Result<>();
 }
 
-Task<Result<>> ValueReader::defer_parts(const SegmentParts& parts) {
-  const bool is_first = deferred_batches_.empty();
-  std::ranges::move(std::exchange(provisional_batches_, {}), std::back_inserter(deferred_batches_));
-  deferred_batches_.push_back({list_ranges(parts), compute_parts_checksum(parts)});
-  if (!is_first) co_return Result<>();
-  // Fails early, because repeated reads of deferred batches would count as progress.
-  co_return co_await verify_source_values();
+bool ValueReader::continue_frame_check(std::span<const SegmentPart> parts) {
+  const ValuePosition start = checker_.get_unchecked_start();
+  bool is_intact = true;
+  for (const auto& [position, bytes] : parts)
+    is_intact = checker_.check_bytes(position, bytes.get_span()) && is_intact;
+  const std::vector<IntactFrames>& frames = checker_.get_intact_frames();
+  const auto first_new = std::ranges::partition_point(frames, [&](const IntactFrames& other) {
+    return ValuePosition{other.range.stream, other.range.end} <= start;
+  });
+  return is_intact && std::all_of(first_new, frames.end(), [this](const IntactFrames& other) {
+           return is_kept_by_cuts(other, cuts_);
+         });
 }
 
 bool ValueReader::withhold_partial_frame(SegmentParts& parts) {
@@ -179,23 +180,18 @@ bool ValueReader::withhold_partial_frame(SegmentParts& parts) {
   return true;
 }
 
-Task<bool> ValueReader::compare_with_other_sites(SegmentParts& parts) {
-  const std::vector<StreamRange> ranges = list_ranges(parts);
-  std::vector<SegmentParts> copies(1, parts);
+Task<> ValueReader::read_from_other_sites(SegmentParts& unconfirmed_parts, SegmentParts& intact_parts) {
   for (const std::string& site : options_.other_sites) {
-    const Result<SegmentParts> other = co_await read_ranges(site, ranges);
-    if (!other || list_ranges(*other) != ranges) continue;
-    if (is_confirmed_by(parts, *other)) co_return true;
-    if (std::ranges::any_of(copies, std::bind_front(is_confirmed_by, std::cref(*other)))) {
-      spdlog::warn(
-          "site {} has a damaged segment, which was read from site {} instead; run `redoguard verify`",
-          source_.site, site);
-      parts = *other;
-      co_return true;
-    }
-    copies.push_back(*other);
+    const std::vector<StreamRange> ranges = list_ranges(unconfirmed_parts);
+    Result<SegmentParts> other = co_await read_ranges(site, ranges);
+    const SegmentParts frames = other ? take_intact_frames(*other, cuts_) : SegmentParts();
+    if (frames.empty()) continue;
+    spdlog::warn("site {} has a damaged segment, which was read from site {} instead; run `redoguard verify`",
+                 source_.site, site);
+    take_ranges(unconfirmed_parts, list_ranges(frames));
+    intact_parts.insert(intact_parts.end(), frames.begin(), frames.end());
+    std::ranges::sort(intact_parts, {}, &SegmentPart::position);
   }
-  co_return false;
 }
 
 Task<Result<>> ValueReader::verify_source_values() {
@@ -205,7 +201,11 @@ Task<Result<>> ValueReader::verify_source_values() {
     read.response.set_value(std::move(response));
   }
   verified_batch_count_ = deferred_batches_.size();
-  co_return verify_values_();
+  std::vector<StreamRange> ranges;
+  for (const DeferredBatch& deferred : deferred_batches_)
+    ranges.insert(ranges.end(), deferred.ranges.begin(), deferred.ranges.end());
+  std::ranges::sort(ranges);
+  co_return verify_values_(ranges);
 }
 
 // Bytes that are the same before and after a verification have no corruption that a row references.
@@ -220,7 +220,8 @@ Task<Result<>> ValueReader::read_deferred_batch(ValueBatch& batch) {
   batch.read_size = get_total_size(deferred.ranges);
   Result<SegmentParts> parts = co_await read_ranges(source_.site, deferred.ranges);
   if (!parts) co_return get_outcome(parts);
-  if (const uint32_t checksum = compute_parts_checksum(*parts); checksum == deferred.checksum) {
+  if (const uint32_t checksum = compute_parts_checksum(*parts);
+      checksum == deferred.checksum || parts->empty()) {
     batch.parts = std::move(*parts);
   } else if (deferred.read_count < kMaxBatchReadCount) {
     deferred_batches_.push_back({deferred.ranges, checksum, deferred.read_count + 1});

@@ -27,20 +27,25 @@ struct ValueBatch {
 
 struct ValueReadOptions {
   uint64_t batch_size = 0;
-  // These are in the epoch of the source. Their bytes confirm or replace those that no checksum confirms.
+  // These are in the epoch of the source. Their intact frames replace its corrupt ones.
   std::vector<std::string> other_sites;
   uint64_t max_partial_frame_size = 64 * kMebibyte;  // Kept in memory until the frame is complete.
 };
 
-// The part of a CheckpointReader that verifies segments, which storage returns as stored. It skips a range
-// that the source has deleted, which no row references from the source's deletion SCN on.
+// The part of a CheckpointReader that verifies segments, which storage returns as stored. Bytes are intact if
+// their frame matches its checksums and is kept by the cuts, or if the rows' references match them. An equal
+// copy on another site proves nothing. It skips a range that the source has deleted, which no row references
+// from the source's deletion SCN on.
 class ValueReader {
  public:
-  // Each of the ascending `ranges` fits one request. `verify_values` has the source verify and repair the
-  // values that rows reference. If `are_values_verified`, that has just passed, and stands for the checksums
-  // of frames that lie partly in a deleted segment. Only then may a batch replace bytes of an earlier one.
-  ValueReader(SourceClient source, const std::vector<StreamRange>& ranges, ValueReadOptions options,
-              std::function<Result<>()> verify_values, bool are_values_verified);
+  // Has the source verify and repair the values that rows reference in the ascending ranges.
+  using ReferenceCheck = std::function<Result<>(const std::vector<StreamRange>&)>;
+
+  // Each of the ascending `ranges` fits one request. If `are_values_verified`, a check of all references has
+  // just passed, and stands for the checksums of frames that lie partly in a deleted segment. Only then may a
+  // batch replace bytes of an earlier one.
+  ValueReader(SourceClient source, std::vector<EpochCut> cuts, const std::vector<StreamRange>& ranges,
+              ValueReadOptions options, ReferenceCheck verify_values, bool are_values_verified);
 
   // Calls must not overlap, nor follow a failure.
   Task<Result<ValueBatch>> read_batch();
@@ -50,7 +55,7 @@ class ValueReader {
     StreamRange range;
     Future<Result<StreamBytes>> response;
   };
-  // Bytes that neither frame checksums nor another site could confirm.
+  // Bytes that no site has in an intact frame.
   struct DeferredBatch {
     std::vector<StreamRange> ranges;
     uint32_t checksum = 0;  // Of the last read.
@@ -61,17 +66,19 @@ class ValueReader {
   void start_reads();
   Task<Result<SegmentParts>> read_ranges(const std::string& site, const std::vector<StreamRange>& ranges);
   Task<Result<>> read_next_ranges(ValueBatch& batch);
-  Task<Result<>> defer_parts(const SegmentParts& parts);
+  // Returns false if a frame that ends in `parts` is corrupt, or belongs to a dropped history.
+  bool continue_frame_check(std::span<const SegmentPart> parts);
   Task<Result<>> read_deferred_batch(ValueBatch& batch);
   // Returns false if the frame is too large to be kept in memory.
   bool withhold_partial_frame(SegmentParts& parts);
-  // Returns whether `parts` are known to be intact, possibly after replacing them with another site's.
-  Task<bool> compare_with_other_sites(SegmentParts& parts);
+  // Moves the ranges that another site has in intact frames from `unconfirmed_parts` to `intact_parts`.
+  Task<> read_from_other_sites(SegmentParts& unconfirmed_parts, SegmentParts& intact_parts);
   Task<Result<>> verify_source_values();
 
   SourceClient source_;
+  std::vector<EpochCut> cuts_;
   ValueReadOptions options_;
-  std::function<Result<>()> verify_values_;
+  ReferenceCheck verify_values_;
   bool are_values_verified_;
   std::deque<StreamRange> unrequested_ranges_;
   std::deque<PendingRead> pending_reads_;  // These continue between the batches.

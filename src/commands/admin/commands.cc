@@ -274,8 +274,9 @@ void register_admin_commands(CLI::App& app) {
                          status_arguments, format_status_text, format_status_json);
   status.add_flag("--watch", status_arguments->is_watching, "Repeat every second");
   status
-      .add_flag("--check", status_arguments->checks_health,
-                "Exit with 1 unless commits are accepted and protected, and a failover is ready")
+      .add_flag(
+          "--check", status_arguments->checks_health,
+          "Exit with 1 unless commits are accepted and protected, a failover is ready, and no backup lags")
       ->excludes("--watch");
   add_report_command(app, "history", "Show every epoch with its cut, loss and promotion times",
                      std::make_shared<ReportArguments>(), format_history_text, format_history_json);

@@ -16,7 +16,8 @@ struct StatusReport : ClusterStatus {
 [[nodiscard]] std::string format_history_json(const StatusReport& status);
 // What restores protected commits while the synchronous standby is lost; otherwise empty. Requires a record.
 [[nodiscard]] std::string describe_standby_repair(const ClusterStatus& status);
-// Fails unless commits are accepted and protected, and a failover is ready. Requires a record.
+// Fails unless commits are accepted and protected, a failover is ready, and no followed backup lags.
+// Requires a record.
 [[nodiscard]] Result<> check_cluster_health(const ClusterStatus& status);
 
 }  // namespace redoguard

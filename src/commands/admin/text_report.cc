@@ -9,6 +9,8 @@
 namespace redoguard {
 namespace {
 
+constexpr Duration kMaxHealthyBackupLag = 60s;  // The threshold of the alert RedoGuardBackupLags.
+
 // Heartbeats and clock ticks make every standby's streams differ by less than this.
 constexpr Duration kNoticeableStreamSkew = 50ms;
 
@@ -185,6 +187,11 @@ Result<> check_cluster_health(const ClusterStatus& status) {
   if (std::ranges::none_of(status.sites,
                            [](const SiteReport& site) { return site.is_failover_ready == true; })) {
     return make_error(ErrorCode::kConflict, "failover: {}", describe_failover(status));
+  }
+  for (const auto& [progress, lag, gap] : status.backups) {
+    if (!progress.is_followed || lag <= kMaxHealthyBackupLag) continue;
+    return make_error(ErrorCode::kConflict, "backup: directory={} lags by {}{}{}", progress.directory,
+                      format_figure(lag), progress.failure.empty() ? "" : ": ", progress.failure);
   }
   return {};
 }

@@ -2,13 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
+#include <variant>
+
 #include "commands/backup/base_copier.h"
 #include "commands/backup/base_plan.h"
 #include "commands/backup/base_repair.h"
 #include "commands/backup/expirer.h"
 #include "commands/backup/file_checker.h"
+#include "commands/backup/instance_status.h"
 #include "commands/backup/redo_copier.h"
 #include "commands/backup/source_selection.h"
+#include "commands/backup/topology_watcher.h"
 #include "common/base/wall_time.h"
 #include "common/protocol/stream_positions.h"
 
@@ -29,10 +33,9 @@ constexpr Duration kMaxReceivingRedoAge = 5s;
 constexpr Duration kGapDelay = 10s;
 // How long a single run waits for the protection of the newest commits.
 constexpr Duration kProtectionTimeout = 15s;
+constexpr Duration kFailureLogInterval = 60s;
 constexpr size_t kMaxFailureSize = 500;
 constexpr int kMaxBaseAttemptCount = 4;  // Of a single run.
-
-using ApplierStatuses = std::map<std::string, ApplierStatus>;
 
 Scn get_initial_checked_scn(const Series* series) { return series == nullptr ? Scn{} : series->last_scn; }
 
@@ -43,6 +46,7 @@ class Archiver {
         options_(options),
         throttle_(options.max_rate),
         cluster_(config, make_settings(throttle_)),
+        base_connection_(config, make_settings(throttle_)),
         directory_(options.directory, Access::kCreate),
         catalog_(directory_.get_catalog()),
         redo_copier_(cluster_, directory_, throttle_),
@@ -51,12 +55,15 @@ class Archiver {
     if (options.expiry_age) expirer_.emplace(directory_, *options.expiry_age);
   }
 
-  std::string run_steps() {
+  // Returns the summary of a single run, or with --follow a configuration with other addresses.
+  std::variant<std::string, Config> run_steps() {
     const Series* series = catalog_.find_open_series();
     const bool resumes = series != nullptr && !series->is_restorable(series->bases.back());
     needs_base_ = !resumes && !options_.follows;
     needs_full_base_ = options_.is_full || (resumes && !series->bases.back().reuses_values);
-    while (true) {
+    for (TopologyWatcher watcher(config_);;) {
+      if (std::optional<Config> config = options_.follows ? watcher.load_changed_config() : std::nullopt)
+        return std::move(*config);
       try {
         const bool is_busy = execute_step();
         if (!check_required_files()) continue;
@@ -70,8 +77,10 @@ class Archiver {
         }
         if (is_busy || is_checking_files || is_verifying_for_expiry()) continue;
       } catch (const SiteError& error) {
+        if (base_copier_ && !copy_failure_time_) copy_failure_time_ = Clock::now();
         record_failure(error);
-        if (!options_.follows && Clock::now() - progress_time_ >= options_.timeout)
+        const TimePoint stall_time = std::min(progress_time_, copy_failure_time_.value_or(progress_time_));
+        if (!options_.follows && Clock::now() - stall_time >= options_.timeout)
           throw BackupError(ErrorCode::kTimeout, "no progress within {} ms: {}", options_.timeout / 1ms,
                             error.what());
       } catch (const BackupError& error) {
@@ -84,6 +93,8 @@ class Archiver {
       std::this_thread::sleep_for(options_.follows ? kFollowInterval : kPollInterval);
     }
   }
+
+  [[nodiscard]] bool needs_full_base() const { return needs_full_base_; }
 
  private:
   static OperatorSettings make_settings(const Throttle& throttle) {
@@ -110,16 +121,21 @@ class Archiver {
     const bool was_restorable = get_series().is_restorable(get_base());
     const bool has_all_redo =
         redo_copier_.copy_until(source_site_, source.get_tails(), Clock::now() + kCopyDuration);
-    const bool has_copied_base = copy_base(source.storage);
+    const CopyState copy_state = copy_base(source.storage);
+    const bool has_copied_base = copy_state != CopyState::kIdle;
 
-    const ApplierStatuses appliers = fetch_standby_appliers();
+    const ApplierStatuses appliers = fetch_standby_appliers(cluster_, state_);
     const ClusterRecord record = *state_.record;
+    if (!options_.follows && target_epoch_id_ != record.get_epoch_id() && has_write_lease(cluster_, state_))
+      leased_epoch_id_ = record.get_epoch_id();
     state_ = cluster_.fetch_state();
     const SiteStatus& after = get_unchanged_source(state_, source_site_, source, record);
     if (has_copied_base) record_base_limits(after);
     const Scn previous_scn = get_series().last_scn;
     const bool was_copying_full_base = !was_restorable && !get_base().reuses_values;
     advance_last_scn(record, appliers);
+    // The process has adopted the version of each response.
+    directory_.raise_cluster_version(get_active_version());
     directory_.commit_changes();
     if (was_copying_full_base && get_series().is_restorable(get_base())) {
       needs_full_base_ = false;
@@ -127,7 +143,8 @@ class Archiver {
       base_damage_.clear();
       inherited_failure_.clear();
     }
-    if (has_copied_base) corrupt_sites_.erase(source_site_);
+    if (copy_state == CopyState::kAdvanced) corrupt_sites_.erase(source_site_);
+    if (copy_state != CopyState::kReading) copy_failure_time_.reset();
     failure_.clear();
     store_claims();
     if (!was_restorable && get_series().is_restorable(get_base()) && options_.follows) {
@@ -161,7 +178,9 @@ class Archiver {
       commit_structure();
       page_checker_.restart_check(catalog_.series.empty() ? Scn{} : get_series().last_scn);
     }
-    if (target_epoch_id_ == state_.record->get_epoch_id() || !shows_all_acknowledged_commits(state_)) return;
+    if (target_epoch_id_ == state_.record->get_epoch_id() ||
+        !shows_all_acknowledged_commits(state_, leased_epoch_id_))
+      return;
     for (const auto& [site, status] : state_.statuses) {
       if (!is_possible_source(status, *state_.record)) continue;
       target_epoch_id_ = state_.record->get_epoch_id();
@@ -390,23 +409,23 @@ class Archiver {
     }
   }
 
-  bool copy_base(const StorageStatus& source) {
+  CopyState copy_base(const StorageStatus& source) {
     // The data files of a site with an earlier checkpoint may lack changes that the archived redo does not
     // have.
-    if (get_base().is_copied || source.checkpoint.scn < get_base().checkpoint.scn) return false;
+    if (get_base().is_copied || source.checkpoint.scn < get_base().checkpoint.scn) return CopyState::kIdle;
     if (!base_copier_) {
       // An earlier source may have lost the end of its data files together with its page SCNs.
       if (BaseBackup& base = get_base(); base.next_page_id < base.page_limit)
         base.page_limit = std::max(base.page_limit, source.page_limit);
       std::vector<std::string> other_sites = list_possible_sources();
       std::erase(other_sites, source_site_);
-      base_copier_.emplace(cluster_, directory_, throttle_, source_site_, std::move(other_sites));
+      base_copier_.emplace(base_connection_, directory_, throttle_, source_site_, std::move(other_sites));
     }
-    const bool has_advanced = base_copier_->copy_until(source, Clock::now() + kCopyDuration);
+    const CopyState state = base_copier_->copy_until(source, Clock::now() + kCopyDuration);
     // The catalog must not list it as restorable before the files that it shares are verified.
     if (file_checker_.has_unchecked_files(list_required_files(get_series(), get_base())))
       get_base().is_copied = false;
-    return has_advanced;
+    return state;
   }
 
   void record_base_limits(const SiteStatus& source) {
@@ -472,23 +491,6 @@ class Archiver {
     split_series(catalog_, mismatch.base_index + 1, last_scn,
                  mismatch.first_record_time - WallTime::duration(1));
     if (catalog_.is_followed) catalog_.last_gap = BackupGap{last_scn, get_wall_time()};
-  }
-
-  ApplierStatuses fetch_standby_appliers() {
-    std::map<std::string, std::future<Result<ApplierStatus>>> responses;
-    for (const auto& [site, status] : state_.statuses) {
-      const InstanceId instance = status.storage.view.applier.instance;
-      if (status.get_role() != SiteRole::kStandby || !status.is_in_epoch_of(*state_.record) ||
-          instance == InstanceId{})
-        continue;
-      responses[site] = cluster_.start_request({site, instance, Service::kApplier}, GetApplierStatus{},
-                                               cluster_.get_settings().status_timeout);
-    }
-    ApplierStatuses appliers;
-    for (auto& [site, response] : responses) {
-      if (Result<ApplierStatus> status = response.get()) appliers[site] = std::move(*status);
-    }
-    return appliers;
   }
 
   // A site may hold frames that a lossless failover drops. It writes pages, and a standby publishes commit
@@ -582,7 +584,11 @@ class Archiver {
 
   void record_failure(const BackupError& error) {
     const bool is_retried = dynamic_cast<const SiteError*>(&error) != nullptr;
-    if (std::exchange(failure_, error.what()) != error.what() && is_retried) spdlog::warn("{}", failure_);
+    const bool is_new = std::exchange(failure_, error.what()) != error.what();
+    if (is_retried && (is_new || Clock::now() - failure_log_time_ >= kFailureLogInterval)) {
+      spdlog::warn("nothing is being archived: {}", failure_);
+      failure_log_time_ = Clock::now();
+    }
     if (is_using_source_) failure_times_[source_site_] = Clock::now();
     if (is_using_source_ && is_retried && error.get_code() == ErrorCode::kCorruption)
       corrupt_sites_.insert(source_site_);
@@ -633,6 +639,7 @@ class Archiver {
   const BackupOptions& options_;
   Throttle throttle_;
   ClusterConnection cluster_;
+  ClusterConnection base_connection_;  // Only for `base_copier_`, which can block it.
   BackupDirectory directory_;
   Catalog& catalog_;
   RedoCopier redo_copier_;
@@ -656,11 +663,15 @@ class Archiver {
   int base_attempt_count_ = 0;
   // A single run covers every commit that was acknowledged before it began.
   uint64_t target_epoch_id_ = 0;
+  uint64_t leased_epoch_id_ = 0;  // Its primary has held the write lease since the command began.
   Scn target_scn_;
   WallTime target_time_{};
   TimePoint progress_time_ = Clock::now();
+  // The first failure since the base backup last advanced. Repeated reads do not postpone the timeout.
+  std::optional<TimePoint> copy_failure_time_;
   std::optional<TimePoint> gap_time_;  // Since when no site has had the next redo.
   std::string failure_;
+  TimePoint failure_log_time_;
   std::map<std::string, TimePoint> failure_times_;
   std::set<std::string> corrupt_sites_;  // Each has failed at corrupt data, and has copied nothing since.
   std::map<std::string, std::future<Result<StorageStatus>>> claim_responses_;
@@ -668,9 +679,19 @@ class Archiver {
 
 }  // namespace
 
-std::string run_backup(const Config& config, const BackupOptions& options) {
+std::string run_backup(Config config, BackupOptions options) {
   if (!options.site.empty()) get_value(config.find_site(options.site));
-  return Archiver(config, options).run_steps();
+  while (true) {
+    std::variant<std::string, Config> outcome;
+    {
+      Archiver archiver(config, options);
+      outcome = archiver.run_steps();
+      options.is_full = archiver.needs_full_base();
+    }
+    if (const auto* summary = std::get_if<std::string>(&outcome)) return *summary;
+    config = std::get<Config>(std::move(outcome));
+    spdlog::info("connecting to the changed addresses in file={}", config.file.string());
+  }
 }
 
 }  // namespace redoguard::backup

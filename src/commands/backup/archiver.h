@@ -16,6 +16,6 @@ struct BackupOptions {
 };
 
 // Returns a summary, or throws BackupError. With `options.follows` it does not return.
-[[nodiscard]] std::string run_backup(const Config& config, const BackupOptions& options);
+[[nodiscard]] std::string run_backup(Config config, BackupOptions options);
 
 }  // namespace redoguard::backup

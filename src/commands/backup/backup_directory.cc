@@ -1,5 +1,7 @@
 #include "commands/backup/backup_directory.h"
 
+#include <random>
+
 #include "common/base/checksum.h"
 #include "platform/config/command.h"
 #include "platform/object_store/s3_settings.h"
@@ -9,6 +11,9 @@ namespace {
 
 constexpr uint32_t kBackupFormatVersion = 1;
 constexpr uint32_t kEncryptedBackupFormatVersion = 2;
+// Added to either if the cluster version precedes the catalog. The first one is not stored, so that the
+// releases that support only that version can read the backup.
+constexpr uint32_t kClusterVersionFormatOffset = 2;
 constexpr ByteSpan kCatalogContext = "catalog";
 // More files than a writer creates between two commits.
 constexpr uint64_t kWriterFileNumberGap = 1'000'000;
@@ -40,6 +45,8 @@ BackupDirectory::BackupDirectory(std::filesystem::path path, std::unique_ptr<Fil
   if (access == Access::kRead) return;
   if (!is_only_writer && catalog_.sequence != 0) {
     catalog_.last_file_number += kWriterFileNumberGap;
+    // The store would accept equal catalogs from two commands that start together.
+    catalog_.sequence += std::random_device()();
     commit_changes();
   }
   delete_unreferenced_data();
@@ -49,7 +56,7 @@ bool BackupDirectory::has_catalog(const std::filesystem::path& path) {
   return make_file_store(path)->has_catalog();
 }
 
-Catalog BackupDirectory::read_catalog(size_t copy) const {
+std::pair<Catalog, ClusterVersion> BackupDirectory::read_catalog(size_t copy) const {
   const std::string name = path_ / kCatalogNames[copy];
   const SharedBytes bytes = store_->read_catalog(copy);
   if (bytes.size() < sizeof(CatalogPrefix))
@@ -57,11 +64,14 @@ Catalog BackupDirectory::read_catalog(size_t copy) const {
   const auto prefix = load_unaligned<CatalogPrefix>(bytes.data());
   if (prefix.checksum != compute_crc32c(bytes.get_span().substr(sizeof(prefix.checksum))))
     throw BackupError(ErrorCode::kCorruption, "file={} is damaged: checksum mismatch", name);
-  const bool is_encrypted = prefix.format_version == kEncryptedBackupFormatVersion;
-  if (prefix.format_version != kBackupFormatVersion && !is_encrypted) {
-    throw BackupError(ErrorCode::kInvalidArgument, "file={} has format_version={}; expected {} or {}", name,
-                      prefix.format_version, kBackupFormatVersion, kEncryptedBackupFormatVersion);
+  constexpr uint32_t kMaxFormatVersion = kEncryptedBackupFormatVersion + kClusterVersionFormatOffset;
+  if (prefix.format_version < kBackupFormatVersion || prefix.format_version > kMaxFormatVersion) {
+    throw BackupError(ErrorCode::kInvalidArgument, "file={} has format_version={}; expected {} to {}", name,
+                      prefix.format_version, kBackupFormatVersion, kMaxFormatVersion);
   }
+  const bool has_cluster_version = prefix.format_version > kEncryptedBackupFormatVersion;
+  const bool is_encrypted = prefix.format_version - (has_cluster_version ? kClusterVersionFormatOffset : 0) ==
+                            kEncryptedBackupFormatVersion;
   // Anybody could have written an unencrypted catalog in place of an encrypted one.
   if (is_encrypted != (cipher_ != nullptr)) {
     throw BackupError(
@@ -70,12 +80,23 @@ Catalog BackupDirectory::read_catalog(size_t copy) const {
         kKeyFileVariable);
   }
   const ByteSpan body = bytes.get_span().substr(sizeof(prefix));
-  if (!cipher_) return get_value(decode_value<Catalog>(body));
-  const std::optional<Bytes> plaintext = cipher_->decrypt_message(body, kCatalogContext);
+  const std::optional<Bytes> plaintext =
+      cipher_ ? cipher_->decrypt_message(body, kCatalogContext) : Bytes(body);
   if (!plaintext)
     throw BackupError(ErrorCode::kInvalidArgument,
                       "cannot decrypt file={}: the key is wrong, or the file was modified", name);
-  return get_value(decode_value<Catalog>(*plaintext));
+  if (!has_cluster_version)
+    return {get_value(decode_value<Catalog>(*plaintext, {}, kFirstClusterVersion)), kFirstClusterVersion};
+  ClusterVersion version = kNoClusterVersion;
+  Decoder(*plaintext).read_value(version);
+  if (const ClusterVersion newest = get_process_versions().get_range().newest;
+      version < kFirstClusterVersion || version > newest) {
+    throw BackupError(ErrorCode::kInvalidArgument,
+                      "file={} has cluster version {}, and this release supports up to {}", name, version,
+                      newest);
+  }
+  return {get_value(decode_value<Catalog>(ByteSpan(*plaintext).substr(sizeof(version)), {}, version)),
+          version};
 }
 
 void BackupDirectory::load_catalog() {
@@ -84,9 +105,10 @@ void BackupDirectory::load_catalog() {
   if (!store_->has_catalog()) return;
   for (size_t copy = 0; copy < kCatalogNames.size(); ++copy) {
     try {
-      Catalog catalog = read_catalog(copy);
+      auto [catalog, cluster_version] = read_catalog(copy);
       if (catalog.sequence <= catalog_.sequence) continue;
       catalog_ = std::move(catalog);
+      cluster_version_ = cluster_version;
       newest_copy_ = copy;
     } catch (const BackupError& error) {
       if (error.get_code() == ErrorCode::kInvalidArgument) throw;
@@ -97,8 +119,8 @@ void BackupDirectory::load_catalog() {
   }
 }
 
-BlockReader BackupDirectory::open_file(const FileReference& reference) const {
-  return {*store_, catalog_.backup_id, reference, cipher_};
+BlockReader BackupDirectory::open_file(const FileReference& reference, BlockReader* previous) const {
+  return {*store_, catalog_.backup_id, reference, cipher_, previous};
 }
 
 void BackupDirectory::check_file_size(const FileReference& reference) const {
@@ -122,8 +144,12 @@ void BackupDirectory::commit_changes() {
   for (auto& [number, writer] : writers_) writer.sync_blocks();
   std::erase_if(writers_, [](const auto& entry) { return entry.second.is_full(); });
   ++catalog_.sequence;
-  const Bytes body = encode_value(catalog_);
-  const CatalogPrefix prefix{0, cipher_ ? kEncryptedBackupFormatVersion : kBackupFormatVersion};
+  Bytes body = encode_value(catalog_, cluster_version_);
+  CatalogPrefix prefix{0, cipher_ ? kEncryptedBackupFormatVersion : kBackupFormatVersion};
+  if (cluster_version_ != kFirstClusterVersion) {
+    body.insert(0, encode_value(cluster_version_));
+    prefix.format_version += kClusterVersionFormatOffset;
+  }
   Bytes bytes =
       Bytes(get_object_bytes(prefix)) + (cipher_ ? cipher_->encrypt_message(body, kCatalogContext) : body);
   store_unaligned(bytes.data(), compute_crc32c(ByteSpan(bytes).substr(sizeof(uint32_t))));

@@ -18,9 +18,15 @@ class BackupDirectory {
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] Catalog& get_catalog() { return catalog_; }
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
+  // No data in the backup has a later version.
+  [[nodiscard]] ClusterVersion get_cluster_version() const { return cluster_version_; }
+  void raise_cluster_version(ClusterVersion version) {
+    cluster_version_ = std::max(cluster_version_, version);
+  }
   // Describes a copy of the catalog that could not be read; empty if there is none.
   [[nodiscard]] const std::string& get_catalog_damage() const { return catalog_damage_; }
-  [[nodiscard]] BlockReader open_file(const FileReference& reference) const;
+  // See BlockReader for `previous`.
+  [[nodiscard]] BlockReader open_file(const FileReference& reference, BlockReader* previous = nullptr) const;
   // Throws BackupError if the file is missing or too short.
   void check_file_size(const FileReference& reference) const;
   // WallTime::max() if the file is missing.
@@ -43,7 +49,7 @@ class BackupDirectory {
   bool delete_unreferenced_data();
 
  private:
-  [[nodiscard]] Catalog read_catalog(size_t copy) const;
+  [[nodiscard]] std::pair<Catalog, ClusterVersion> read_catalog(size_t copy) const;
   void load_catalog();
   FileReference write_block(uint64_t number, const BlockHeader& header, ByteSpan payload);
 
@@ -51,6 +57,7 @@ class BackupDirectory {
   std::unique_ptr<FileStore> store_;
   std::shared_ptr<const Cipher> cipher_;
   Catalog catalog_;
+  ClusterVersion cluster_version_ = kFirstClusterVersion;
   std::string catalog_damage_;
   size_t newest_copy_ = 0;                   // The copy of the catalog that was loaded.
   std::map<uint64_t, BlockWriter> writers_;  // By file number.

@@ -9,7 +9,8 @@ ValuePosition get_end_position(const StreamRange& range) { return {range.stream,
 
 BlockReader& open_cached_file(const BackupDirectory& directory, const FileReference& reference,
                               std::optional<BlockReader>& file) {
-  if (!file || !file->covers_reference(reference)) file = directory.open_file(reference);
+  if (!file || !file->covers_reference(reference))
+    file = directory.open_file(reference, file ? &*file : nullptr);
   return *file;
 }
 
@@ -21,6 +22,11 @@ bool contains_position(const StreamRange& range, const ValuePosition& position) 
 
 RangeReader::RangeReader(const BackupDirectory& directory, const std::vector<StreamFile>& files)
     : directory_(directory) {
+  select_files(files);
+}
+
+void RangeReader::select_files(const std::vector<StreamFile>& files) {
+  extents_.clear();
   for (const StreamFile& entry : files) {
     for (const StreamRange& range : entry.ranges) extents_.push_back({range, entry.file});
   }

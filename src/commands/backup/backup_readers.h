@@ -11,6 +11,8 @@ class RangeReader {
  public:
   RangeReader(const BackupDirectory& directory, const std::vector<StreamFile>& files);
 
+  // Replaces the files. Of one that has grown, only the new block headers are read.
+  void select_files(const std::vector<StreamFile>& files);
   // Ascending.
   [[nodiscard]] std::vector<StreamRange> list_ranges() const;
   // The bytes from `position` to the end of its block or range; empty if no range has it. Redo from a frame

@@ -202,11 +202,11 @@ TEST_F(BackupTest, VerificationFindsEveryChangedByte) {
 
 TEST_F(BackupTest, RefusesALaterFormatVersion) {
   std::string content = read_small_file(path / "catalog-1").value();
-  store_unaligned(&content[4], uint32_t{3});
+  store_unaligned(&content[4], uint32_t{5});
   store_unaligned(content.data(), compute_crc32c(content.substr(4)));
   ASSERT_TRUE(write_private_file(path / "catalog-1", content));
   EXPECT_THAT([&] { directory.discard_changes(); },
-              ThrowsMessage<BackupError>(HasSubstr("format_version=3")));
+              ThrowsMessage<BackupError>(HasSubstr("format_version=5")));
 }
 
 TEST(SegmentCheckerTest, FindsDamageInFramesThatSpanRanges) {

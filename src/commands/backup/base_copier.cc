@@ -52,10 +52,6 @@ Task<Result<PageBatch>> read_page_batch(OperatorContext& /*context*/, SharedRead
   co_return batch;
 }
 
-Task<Result<ValueBatch>> read_value_batch(OperatorContext& /*context*/, SharedReader reader) {
-  co_return co_await reader->read_values();
-}
-
 // Whether `parent` holds each page that the source has omitted as unchanged. It may hold a later version.
 bool has_unchanged_pages(PageReader& parent, const PageImages& images) try {
   size_t index = 0;
@@ -80,20 +76,25 @@ BaseCopier::BaseCopier(ClusterConnection& cluster, BackupDirectory& directory, T
       site_(std::move(site)),
       other_sites_(std::move(other_sites)) {}
 
-bool BaseCopier::copy_until(const StorageStatus& source, TimePoint deadline) {
+CopyState BaseCopier::copy_until(const StorageStatus& source, TimePoint deadline) {
   BaseBackup& base = get_base();
   // The redo before the checkpoint is archived first, so that its values need no second copy.
   if (!has_reached_offsets(directory_.get_catalog().series.back().get_tails(), base.checkpoint.starts))
-    return false;
+    return CopyState::kIdle;
   if (!reader_) open_reader(source);
+  CopyState state = CopyState::kAdvanced;
   if (base.next_page_id < base.page_limit) {
     copy_pages(deadline);
+    raise_first_scn(reader_->get_consistent_scn());
   } else if (!are_values_copied_) {
-    copy_values(deadline);
+    state = copy_values(deadline);
   }
-  base.checkpoint.page_scn_limit = std::max(base.get_first_scn(), reader_->get_consistent_scn());
   base.is_copied = base.next_page_id >= base.page_limit && are_values_copied_;
-  return true;
+  return state;
+}
+
+void BaseCopier::raise_first_scn(Scn scn) {
+  get_base().checkpoint.page_scn_limit = std::max(get_base().get_first_scn(), scn);
 }
 
 void BaseCopier::open_reader(const StorageStatus& source) {
@@ -144,16 +145,30 @@ void BaseCopier::copy_pages(TimePoint deadline) {
   }
 }
 
-void BaseCopier::copy_values(TimePoint deadline) {
-  for (auto read = cluster_.start_task(read_value_batch, reader_); read.valid();) {
-    const ValueBatch batch = get_value<SiteError>(read.get());
+Task<Result<BaseCopier::ValueRead>> BaseCopier::read_value_batch(OperatorContext& /*context*/,
+                                                                 SharedReader reader) {
+  Result<ValueBatch> batch = co_await reader->read_values();
+  if (!batch) co_return tl::unexpected(batch.error());
+  co_return ValueRead{std::move(*batch), reader->get_consistent_scn()};
+}
+
+// A read that verifies values scans tables, so it continues while the caller archives redo.
+CopyState BaseCopier::copy_values(TimePoint deadline) {
+  if (!value_read_.valid()) value_read_ = cluster_.start_task(read_value_batch, reader_);
+  CopyState state = CopyState::kReading;
+  while (value_read_.valid() && value_read_.wait_until(deadline) == std::future_status::ready) {
+    const auto [batch, consistent_scn] = get_value<SiteError>(value_read_.get());
     remaining_value_size_ = batch.unread_size;
     are_values_copied_ = batch.is_last;
     throttle_.wait_for_budget(batch.read_size);
-    if (!batch.is_last && Clock::now() < deadline) read = cluster_.start_task(read_value_batch, reader_);
+    if (!batch.is_last && Clock::now() < deadline)
+      value_read_ = cluster_.start_task(read_value_batch, reader_);
+    raise_first_scn(consistent_scn);
     store_values(batch.parts);
+    if (batch.is_last || !batch.parts.empty()) state = CopyState::kAdvanced;
     report_progress();
   }
+  return state;
 }
 
 void BaseCopier::store_values(const SegmentParts& parts) {

@@ -96,19 +96,24 @@ void check_file_size(const InputFile& file, const FileReference& reference) {
 }
 
 BlockReader::BlockReader(FileStore& store, uint64_t backup_id, const FileReference& reference,
-                         std::shared_ptr<const Cipher> cipher)
+                         std::shared_ptr<const Cipher> cipher, BlockReader* previous)
     : file_(open_data_file(store, reference)), cipher_(std::move(cipher)), reference_(reference) {
+  uint64_t offset = 0;
+  if (previous != nullptr && !previous->header_error_ && covers_reference(previous->reference_)) {
+    blocks_ = std::move(previous->blocks_);
+    offset = std::exchange(previous->reference_, {}).size;
+  }
   try {
-    read_headers(backup_id);
+    read_headers(backup_id, offset);
   } catch (const BackupError& error) {
     header_error_ = error;
   }
   std::ranges::stable_sort(blocks_, {}, [](const Block& block) { return block.header.range; });
 }
 
-void BlockReader::read_headers(uint64_t backup_id) {
+void BlockReader::read_headers(uint64_t backup_id, uint64_t offset) {
   const uint64_t file_size = file_->get_size();
-  for (uint64_t offset = 0; offset < reference_.size && offset + sizeof(BlockPrefix) <= file_size;) {
+  while (offset < reference_.size && offset + sizeof(BlockPrefix) <= file_size) {
     const auto prefix = load_unaligned<BlockPrefix>(file_->read_range(offset, sizeof(BlockPrefix)).data());
     if (prefix.header_size > reference_.size - offset) throw_damage(offset);
     const SharedBytes header = file_->read_range(offset + sizeof(prefix), prefix.header_size);

@@ -51,9 +51,10 @@ class BlockReader {
     CipherSeal payload_seal;
   };
 
-  // Reads the headers up to the first damaged one. The blocks before it stay readable.
+  // Reads the headers up to the first damaged one. The blocks before it stay readable. It takes the first
+  // headers from `previous` if that has read a shorter reference to the same file.
   BlockReader(FileStore& store, uint64_t backup_id, const FileReference& reference,
-              std::shared_ptr<const Cipher> cipher);
+              std::shared_ptr<const Cipher> cipher, BlockReader* previous = nullptr);
 
   [[nodiscard]] bool covers_reference(const FileReference& reference) const {
     return reference.number == reference_.number && reference.size <= reference_.size;
@@ -65,7 +66,7 @@ class BlockReader {
   const SharedBytes& read_payload(const Block& block);
 
  private:
-  void read_headers(uint64_t backup_id);
+  void read_headers(uint64_t backup_id, uint64_t offset);
   [[noreturn]] void throw_damage(uint64_t offset, std::string_view reason = "checksum mismatch") const;
 
   std::unique_ptr<InputFile> file_;

@@ -94,7 +94,9 @@ void add_backup_command(CLI::App& application) {
     previous_options.push_back(mode);
   }
   command.add_flag("--json", arguments->is_json, "Print one line of JSON")->needs("--list");
-  command.add_option("--backup-id", arguments->backup_id, "The backup to release, if several have this path")
+  command
+      .add_option("--backup-id", arguments->backup_id,
+                  "The backup to release, if the path does not identify it")
       ->check(CLI::PositiveNumber)
       ->needs("--release");
 }

@@ -18,7 +18,13 @@ enum class Access : uint8_t {
 // it is no BackupError, which callers may take for a damaged one.
 class StoreError : public std::runtime_error {
  public:
-  using std::runtime_error::runtime_error;
+  explicit StoreError(const Error& error) : std::runtime_error(error.message), code_(error.code) {}
+
+  // kNotFound if the bucket is absent.
+  [[nodiscard]] ErrorCode get_code() const { return code_; }
+
+ private:
+  ErrorCode code_;
 };
 
 class InputFile {

@@ -1,5 +1,7 @@
 #include "commands/backup/intact_catalog.h"
 
+#include <spdlog/spdlog.h>
+
 #include "commands/backup/backup_readers.h"
 #include "common/protocol/stream_positions.h"
 
@@ -107,6 +109,21 @@ Catalog make_intact_catalog(const BackupDirectory& directory, Catalog catalog,
     std::ranges::move(list_intact_parts(directory, series, damaged_files),
                       std::back_inserter(catalog.series));
   return catalog;
+}
+
+void run_on_intact_catalog(BackupDirectory& directory, const std::function<void()>& restore) {
+  const Catalog stored_catalog = directory.get_catalog();
+  DamagedFiles damaged_files = find_incomplete_files(directory);
+  for (const auto& [number, description] : damaged_files) spdlog::warn("{}", description);
+  while (true) {
+    directory.get_catalog() = make_intact_catalog(directory, stored_catalog, damaged_files);
+    try {
+      return restore();
+    } catch (const FileDamageError& error) {
+      if (!damaged_files.emplace(error.get_file_number(), error.what()).second) throw;
+      spdlog::warn("{}", error.what());
+    }
+  }
 }
 
 }  // namespace redoguard::backup

@@ -20,5 +20,9 @@ using DamagedFiles = std::map<uint64_t, std::string>;
 // Replaces each series with its intact parts. The result must not be stored.
 [[nodiscard]] Catalog make_intact_catalog(const BackupDirectory& directory, Catalog catalog,
                                           const DamagedFiles& damaged_files);
+// Reduces the catalog of `directory`, which must be a reader, to its intact parts and calls `restore`.
+// Repeats that after each FileDamageError, which leads to an earlier base backup or to a refusal with the
+// remaining ranges.
+void run_on_intact_catalog(BackupDirectory& directory, const std::function<void()>& restore);
 
 }  // namespace redoguard::backup

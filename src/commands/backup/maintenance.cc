@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/operator/backup_status.h"
 #include "commands/backup/cluster_connection.h"
 #include "commands/backup/file_checker.h"
 #include "commands/backup/intact_catalog.h"
@@ -16,6 +17,33 @@ std::string describe_claims(const std::map<uint64_t, Scn>& archived_scns) {
   for (const auto& [backup_id, scn] : archived_scns)
     text += fmt::format("\n  --release --backup-id {} (archived_scn={})", backup_id, scn);
   return text;
+}
+
+// A copy of a backup has the identifier of the original.
+void check_claim_location(const ClusterState& state, uint64_t backup_id, const std::string& name) {
+  for (const BackupReport& report : summarize_backups(state, get_wall_time())) {
+    if (report.progress.backup_id != backup_id || report.progress.directory == name) continue;
+    throw BackupError(
+        ErrorCode::kConflict,
+        "the sites retain redo for directory={}, of which directory={} is a copy; if the backup has "
+        "moved and is to be released, add --backup-id {}",
+        report.progress.directory, name, backup_id);
+  }
+}
+
+// Returns why the backup at `path` cannot be read, unless it is absent. Throws if another command writes to
+// it.
+std::string open_for_release(const std::filesystem::path& path, std::optional<BackupDirectory>& directory) {
+  try {
+    if (BackupDirectory::has_catalog(path)) directory.emplace(path, Access::kWrite);
+  } catch (const StoreError& error) {
+    if (error.get_code() == ErrorCode::kConflict) throw;
+    if (error.get_code() != ErrorCode::kNotFound) return error.what();
+  } catch (const BackupError& error) {
+    if (error.get_code() == ErrorCode::kConflict) throw;
+    return error.what();
+  }
+  return {};
 }
 
 }  // namespace
@@ -52,7 +80,7 @@ void verify_page_scns(const BackupDirectory& directory) {
 std::string release_claim(const Config& config, const std::filesystem::path& path, uint64_t backup_id) {
   const std::string name = normalize_location(path);
   std::optional<BackupDirectory> directory;
-  if (BackupDirectory::has_catalog(path)) directory.emplace(path, Access::kWrite);
+  const std::string failure = open_for_release(path, directory);
   ClusterConnection cluster(config, {.status_timeout = 5s});
   const ClusterState state = cluster.fetch_state();
   std::map<uint64_t, Scn> archived_scns;  // By backup identifier. Machines may use the same path.
@@ -62,7 +90,15 @@ std::string release_claim(const Config& config, const std::filesystem::path& pat
         archived_scns[hold.backup->backup_id] = hold.backup->archived_scn;
     }
   }
-  if (backup_id == 0 && directory) backup_id = directory->get_catalog().backup_id;
+  if (backup_id == 0 && !failure.empty()) {
+    throw BackupError(ErrorCode::kUnavailable, "{}{}{}", failure,
+                      archived_scns.empty() ? "" : "; to release the backup without reading it, use:",
+                      describe_claims(archived_scns));
+  }
+  if (backup_id == 0 && directory) {
+    backup_id = directory->get_catalog().backup_id;
+    check_claim_location(state, backup_id, name);
+  }
   if (backup_id == 0 && archived_scns.size() > 1) {
     throw BackupError(ErrorCode::kConflict, "several backups have directory={}; select one:{}", name,
                       describe_claims(archived_scns));

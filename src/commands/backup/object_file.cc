@@ -12,8 +12,11 @@ constexpr uint64_t kMinDownloadSize = 64 * kKibibyte;
 constexpr uint64_t kMaxSequentialGap = 512 * kKibibyte;
 // A listing can miss a part while the writer replaces small parts.
 constexpr int kMaxListingCount = 3;
+// In the key of a large part, whose size is not known when the key is created.
+constexpr uint64_t kUnknownEnd = 999'999'999'999;
 
-// A key is never written with two contents, so a request that takes effect late is harmless.
+// A key is never written with two contents, apart from a conditional write of none. So a request that takes
+// effect late is harmless.
 std::string format_part_key(uint64_t number, uint64_t start, uint64_t end) {
   return fmt::format("{}/{:012}-{:012}", format_file_name(number), start, end);
 }
@@ -49,6 +52,21 @@ uint64_t get_covered_size(const FileParts& parts) {
     if (part.start <= size) size = std::max(size, part.end);
   }
   return size;
+}
+
+std::vector<std::string> list_replaced_keys(const FileParts& parts, WallTime time) {
+  FileParts sorted_parts = parts;
+  std::ranges::sort(sorted_parts, {}, [](const FilePart& part) { return std::pair(part.start, ~part.end); });
+  std::vector<std::string> keys;
+  const FilePart* large_part = nullptr;
+  for (const FilePart& part : sorted_parts) {
+    if (large_part == nullptr || part.end > large_part->end) {
+      large_part = &part;
+    } else if (part.start < part.end && large_part->modification_time < time) {
+      keys.push_back(part.key);
+    }
+  }
+  return keys;
 }
 
 ObjectInputFile::ObjectInputFile(std::shared_ptr<ObjectStore> objects, const std::string& url,
@@ -94,7 +112,7 @@ ByteSpan ObjectInputFile::fetch_bytes(uint64_t offset, uint64_t size, bool is_se
     if (!start_download(downloads_.back().end, UINT64_MAX)) break;
   }
   const Result<StoredObject>& object = downloads_.front().result.get();
-  if (!object && object.error().code != ErrorCode::kNotFound) throw StoreError(object.error().message);
+  if (!object && object.error().code != ErrorCode::kNotFound) throw StoreError(object.error());
   if (!object) return {};
   return ByteSpan(object->content)
       .substr(std::min(object->content.size(), offset - downloads_.front().start));
@@ -114,45 +132,47 @@ bool ObjectInputFile::start_download(uint64_t start, uint64_t end) {
 }
 
 void ObjectOutputFile::append_bytes(ByteSpan bytes) {
-  write_time_ = std::chrono::ceil<WallTime::duration>(std::chrono::system_clock::now());
+  state_.write_time = std::chrono::ceil<WallTime::duration>(std::chrono::system_clock::now());
   tail_.append(bytes);
   if (tail_.size() >= kPartSize) upload_tail();
 }
 
 void ObjectOutputFile::sync_file() {
-  if (tail_.size() > synced_tail_size_ && small_part_keys_.size() + 1 >= kMaxSmallPartCount) upload_tail();
+  if (tail_.size() > synced_tail_size_ && small_part_count_ + 1 >= kMaxSmallPartCount) upload_tail();
   if (tail_.size() > synced_tail_size_) {
-    const std::string key =
-        format_part_key(number_, tail_start_ + synced_tail_size_, tail_start_ + tail_.size());
-    get_store_value(objects_->put_object(key, ByteSpan(tail_).substr(synced_tail_size_), std::nullopt));
-    small_part_keys_.push_back(key);
+    if (small_part_count_++ == 0)
+      get_store_value(objects_->put_object(format_part_key(number_, tail_start_, kUnknownEnd), {}, ""));
+    FilePart part{.start = tail_start_ + synced_tail_size_, .end = tail_start_ + tail_.size()};
+    part.key = format_part_key(number_, part.start, part.end);
+    get_store_value(objects_->put_object(part.key, ByteSpan(tail_).substr(synced_tail_size_), std::nullopt));
     synced_tail_size_ = tail_.size();
+    wait_for_uploads(0);
+    state_.parts.push_back(std::move(part));
   }
   wait_for_uploads(0);
 }
 
 void ObjectOutputFile::upload_tail() {
   wait_for_uploads(kParallelTransferCount - 1);
-  const std::string key = format_part_key(number_, tail_start_, tail_start_ + tail_.size());
-  tail_start_ += tail_.size();
+  const FilePart part{format_part_key(number_, tail_start_, kUnknownEnd), tail_start_,
+                      tail_start_ + tail_.size()};
+  tail_start_ = part.end;
   synced_tail_size_ = 0;
-  auto upload = [objects = objects_, key, content = std::exchange(tail_, {})] {
+  small_part_count_ = 0;
+  auto upload = [objects = objects_, key = part.key, content = std::exchange(tail_, {})] {
     return objects->put_object(key, content, std::nullopt);
   };
-  uploads_.push_back(
-      {std::async(std::launch::async, std::move(upload)), std::exchange(small_part_keys_, {})});
+  uploads_.push_back({std::async(std::launch::async, std::move(upload)), part});
 }
 
 void ObjectOutputFile::wait_for_uploads(size_t max_pending_count) {
+  FileParts& parts = state_.parts;
   for (; uploads_.size() > max_pending_count; uploads_.pop_front()) {
     get_store_value(uploads_.front().result.get());
-    if (uploads_.front().replaced_keys.empty()) continue;
-    // A part that remains after a failure is redundant, and expires with its file.
-    deletion_ = std::async(std::launch::async, [objects = objects_, keys = uploads_.front().replaced_keys] {
-      for (const std::string& key : keys) {
-        if (!objects->delete_object(key)) return;
-      }
-    });
+    const FilePart& part = uploads_.front().part;
+    for (; !parts.empty() && parts.back().start >= part.start; parts.pop_back())
+      state_.replaced_keys.emplace_back(std::chrono::steady_clock::now(), parts.back().key);
+    parts.push_back(part);
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// A data file in an object store is a set of *parts*: immutable objects that each hold one range of it.
+// A data file in an object store is a set of *parts*: objects that each hold one range of it.
 
 #include <deque>
 #include <future>
@@ -12,7 +12,7 @@ namespace redoguard::backup {
 
 template <typename T>
 T get_store_value(Result<T> result) {
-  if (!result) throw StoreError(result.error().message);
+  if (!result) throw StoreError(result.error());
   return get_value(std::move(result));
 }
 
@@ -34,6 +34,9 @@ struct PartListing {
 [[nodiscard]] FileParts list_file_parts(ObjectStore& objects, uint64_t number);
 // The size up to the first missing byte.
 [[nodiscard]] uint64_t get_covered_size(const FileParts& parts);
+
+// The parts whose bytes are all in a larger one that was stored before `time`.
+[[nodiscard]] std::vector<std::string> list_replaced_keys(const FileParts& parts, WallTime time);
 
 // Reads ahead while the reads are sequential.
 class ObjectInputFile final : public InputFile {
@@ -65,15 +68,24 @@ class ObjectInputFile final : public InputFile {
   std::optional<uint64_t> last_read_end_;
 };
 
+// What the writer of a file knows without a listing.
+struct WrittenFile {
+  WallTime write_time{};                                        // Of the last append.
+  FileParts parts;                                              // Those that are stored, and not replaced.
+  std::deque<std::pair<TimePoint, std::string>> replaced_keys;  // With the time of the replacement.
+};
+
 // Each sync_file uploads a small part. A later large part replaces those, which bounds the number of objects.
+// Its key is created first, with no content, so that a program that lists the objects and copies them much
+// later finds the bytes of the small parts there.
 class ObjectOutputFile final : public OutputFile {
  public:
   static constexpr uint64_t kPartSize = 8 * kMebibyte;
   static constexpr size_t kMaxSmallPartCount = 64;
 
-  // `write_time` receives the time of each append, and must outlive the file.
-  ObjectOutputFile(std::shared_ptr<ObjectStore> objects, uint64_t number, WallTime& write_time)
-      : objects_(std::move(objects)), number_(number), write_time_(write_time) {}
+  // `state` must outlive the file. Its owner deletes the replaced parts.
+  ObjectOutputFile(std::shared_ptr<ObjectStore> objects, uint64_t number, WrittenFile& state)
+      : objects_(std::move(objects)), number_(number), state_(state) {}
 
   void append_bytes(ByteSpan bytes) override;
   void sync_file() override;
@@ -81,7 +93,7 @@ class ObjectOutputFile final : public OutputFile {
  private:
   struct Upload {
     std::future<Result<std::string>> result;
-    std::vector<std::string> replaced_keys;
+    FilePart part;
   };
 
   void upload_tail();
@@ -89,13 +101,12 @@ class ObjectOutputFile final : public OutputFile {
 
   std::shared_ptr<ObjectStore> objects_;
   uint64_t number_;
-  WallTime& write_time_;
+  WrittenFile& state_;
   uint64_t tail_start_ = 0;
   Bytes tail_;  // The bytes after the last large part.
   uint64_t synced_tail_size_ = 0;
-  std::vector<std::string> small_part_keys_;
+  size_t small_part_count_ = 0;  // In `tail_`.
   std::deque<Upload> uploads_;
-  std::future<void> deletion_;
 };
 
 }  // namespace redoguard::backup

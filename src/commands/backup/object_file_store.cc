@@ -12,8 +12,8 @@ constexpr size_t kParallelDeletionCount = 16;
 // There are no locks. A writer replaces catalog-0 only if that is still the one that it has last seen.
 class ObjectFileStore final : public FileStore {
  public:
-  ObjectFileStore(std::shared_ptr<ObjectStore> objects, std::string url, Duration observation_duration)
-      : objects_(std::move(objects)), url_(std::move(url)), observation_duration_(observation_duration) {}
+  ObjectFileStore(std::shared_ptr<ObjectStore> objects, std::string url, ObjectFileStoreSettings settings)
+      : objects_(std::move(objects)), url_(std::move(url)), settings_(settings) {}
 
   bool has_catalog() override {
     return std::ranges::any_of(get_store_value(objects_->list_objects("catalog-")), &is_catalog_key,
@@ -33,7 +33,7 @@ class ObjectFileStore final : public FileStore {
                         "directory={} has lost both copies of its catalog; use an empty prefix", url_);
     }
     writer_tag_ = fetch_catalog(0).value_or(StoredObject{}).tag;
-    if (!listing.other_keys.empty()) std::this_thread::sleep_for(observation_duration_);
+    if (!listing.other_keys.empty()) std::this_thread::sleep_for(settings_.observation_duration);
     return false;
   }
 
@@ -49,9 +49,13 @@ class ObjectFileStore final : public FileStore {
     if (!tag && tag.error().code == ErrorCode::kConflict) throw_conflict();
     writer_tag_ = get_store_value(std::move(tag));
     get_store_value(objects_->put_object(std::string(kCatalogNames[1]), content, std::nullopt));
+    delete_replaced_parts();
   }
 
   std::unique_ptr<InputFile> open_file(const FileReference& reference) override {
+    if (const auto file = written_files_.find(reference.number);
+        file != written_files_.end() && get_covered_size(file->second.parts) >= reference.size)
+      return std::make_unique<ObjectInputFile>(objects_, url_, reference.number, file->second.parts);
     FileParts& parts = get_listed_files()[reference.number];
     // The second listing finds a large part that replaced small ones during the first.
     for (int count = 0; count < 2 && get_covered_size(parts) < reference.size; ++count)
@@ -63,13 +67,13 @@ class ObjectFileStore final : public FileStore {
   }
 
   std::unique_ptr<OutputFile> create_file(uint64_t number) override {
-    return std::make_unique<ObjectOutputFile>(objects_, number, write_times_[number]);
+    return std::make_unique<ObjectOutputFile>(objects_, number, written_files_[number]);
   }
 
   void check_free_space(uint64_t /*size*/) override {}
 
   WallTime get_modification_time(uint64_t number) override {
-    if (write_times_.contains(number)) return write_times_[number];
+    if (written_files_.contains(number)) return written_files_[number].write_time;
     const FileParts& parts = get_listed_files()[number];
     if (parts.empty()) return WallTime::max();
     // Some stores round down to seconds.
@@ -78,14 +82,25 @@ class ObjectFileStore final : public FileStore {
 
   bool delete_other_data(const FileSizes& sizes, uint64_t last_number) override {
     listed_files_.reset();
-    std::deque<std::future<Result<>>> deletions;
+    for (auto& [number, file] : written_files_) file.parts.clear();
+    std::erase_if(written_files_, [&](const auto& file) { return !sizes.contains(file.first); });
+    const auto replacement_time = std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now() -
+                                                                         settings_.replaced_part_lifetime);
+    std::vector<std::string> keys;
     for (const auto& [number, parts] : get_listed_files()) {
-      if (number > last_number || sizes.contains(number)) continue;
-      for (const FilePart& part : parts) {
-        for (; deletions.size() >= kParallelDeletionCount; deletions.pop_front())
-          get_store_value(deletions.front().get());
-        deletions.push_back(std::async(std::launch::async, &ObjectStore::delete_object, objects_, part.key));
+      if (number > last_number) continue;
+      if (sizes.contains(number)) {
+        // An earlier command has left these.
+        std::ranges::move(list_replaced_keys(parts, replacement_time), std::back_inserter(keys));
+      } else {
+        std::ranges::transform(parts, std::back_inserter(keys), &FilePart::key);
       }
+    }
+    std::deque<std::future<Result<>>> deletions;
+    for (const std::string& key : keys) {
+      for (; deletions.size() >= kParallelDeletionCount; deletions.pop_front())
+        get_store_value(deletions.front().get());
+      deletions.push_back(std::async(std::launch::async, &ObjectStore::delete_object, objects_, key));
     }
     for (auto& deletion : deletions) get_store_value(deletion.get());
     std::erase_if(get_listed_files(), [&](const auto& file) { return !sizes.contains(file.first); });
@@ -96,7 +111,26 @@ class ObjectFileStore final : public FileStore {
   static bool is_catalog_key(const std::string& key) { return std::ranges::count(kCatalogNames, key) != 0; }
 
   [[noreturn]] void throw_conflict() const {
-    throw StoreError("another command is writing to directory=" + url_);
+    throw StoreError({ErrorCode::kConflict, "another command is writing to directory=" + url_});
+  }
+
+  // Runs in the background. A part that remains after a failure is left to delete_other_data.
+  void delete_replaced_parts() {
+    if (deletion_.valid() && deletion_.wait_for(0s) != std::future_status::ready) return;
+    const TimePoint replacement_time = std::chrono::steady_clock::now() - settings_.replaced_part_lifetime;
+    std::vector<std::string> keys;
+    for (auto& [number, file] : written_files_) {
+      auto& replaced_keys = file.replaced_keys;
+      for (; !replaced_keys.empty() && replaced_keys.front().first <= replacement_time;
+           replaced_keys.pop_front())
+        keys.push_back(std::move(replaced_keys.front().second));
+    }
+    if (keys.empty()) return;
+    deletion_ = std::async(std::launch::async, [objects = objects_, keys = std::move(keys)] {
+      for (const std::string& key : keys) {
+        if (!objects->delete_object(key)) return;
+      }
+    });
   }
 
   std::optional<StoredObject> fetch_catalog(size_t copy) {
@@ -112,17 +146,18 @@ class ObjectFileStore final : public FileStore {
 
   std::shared_ptr<ObjectStore> objects_;
   std::string url_;
-  Duration observation_duration_;
+  ObjectFileStoreSettings settings_;
   std::optional<std::string> writer_tag_;
   std::optional<std::map<uint64_t, FileParts>> listed_files_;  // May lack the newest parts.
-  std::map<uint64_t, WallTime> write_times_;                   // Of the files that this store has created.
+  std::map<uint64_t, WrittenFile> written_files_;
+  std::future<void> deletion_;
 };
 
 }  // namespace
 
 std::unique_ptr<FileStore> make_object_file_store(std::shared_ptr<ObjectStore> objects, std::string url,
-                                                  Duration observation_duration) {
-  return std::make_unique<ObjectFileStore>(std::move(objects), std::move(url), observation_duration);
+                                                  ObjectFileStoreSettings settings) {
+  return std::make_unique<ObjectFileStore>(std::move(objects), std::move(url), settings);
 }
 
 }  // namespace redoguard::backup

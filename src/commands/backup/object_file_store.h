@@ -5,10 +5,15 @@
 
 namespace redoguard::backup {
 
-// A new writer is refused if the catalog changes within `observation_duration`. A running command commits
-// more often than the default.
+struct ObjectFileStoreSettings {
+  // A new writer is refused if the catalog changes within this time. A running command commits more often.
+  Duration observation_duration = 3s;
+  // A program that copies the objects may read a large part just before it replaces the small ones.
+  Duration replaced_part_lifetime = 1h;
+};
+
 [[nodiscard]] std::unique_ptr<FileStore> make_object_file_store(std::shared_ptr<ObjectStore> objects,
                                                                 std::string url,
-                                                                Duration observation_duration = 3s);
+                                                                ObjectFileStoreSettings settings = {});
 
 }  // namespace redoguard::backup

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "commands/backup/backup_directory.h"
+#include "commands/backup/backup_readers.h"
 #include "commands/backup/file_checker.h"
 #include "commands/backup/object_file.h"
 #include "platform/object_store/test_store.h"
@@ -15,7 +16,7 @@ namespace {
 class ObjectFileStoreTest : public testing::Test {
  protected:
   BackupDirectory open_directory(Access access) {
-    return {"s3://bucket", make_object_file_store(objects_, "s3://bucket", 0s), access, cipher_};
+    return {"s3://bucket", make_object_file_store(objects_, "s3://bucket", settings_), access, cipher_};
   }
 
   static FileReference append_payload(BackupDirectory& directory, ByteSpan payload) {
@@ -37,6 +38,18 @@ class ObjectFileStoreTest : public testing::Test {
     return content;
   }
 
+  // Returns the concatenation of the payloads.
+  static Bytes commit_payloads(BackupDirectory& writer, size_t count) {
+    Bytes content;
+    for (size_t index = 0; index < count; ++index) {
+      const Bytes payload(1000, static_cast<char>(index));
+      append_payload(writer, payload);
+      writer.commit_changes();
+      content += payload;
+    }
+    return content;
+  }
+
   FileReference write_backup(ByteSpan payload) {
     BackupDirectory writer = open_directory(Access::kCreate);
     const FileReference file = append_payload(writer, payload);
@@ -45,6 +58,7 @@ class ObjectFileStoreTest : public testing::Test {
   }
 
   std::shared_ptr<TestObjectStore> objects_ = std::make_shared<TestObjectStore>();
+  ObjectFileStoreSettings settings_{0s, 0s};
   std::shared_ptr<const Cipher> cipher_;
 };
 
@@ -69,6 +83,7 @@ TEST_F(ObjectFileStoreTest, ReaderSurvivesTheReplacementOfSmallParts) {
     EXPECT_TRUE(read_payloads(writer) == expected);
   }
   EXPECT_TRUE(read_payloads(open_directory(Access::kRead)) == expected);
+  open_directory(Access::kWrite);
   EXPECT_LT(objects_->objects.size(), ObjectOutputFile::kMaxSmallPartCount + 10);
   EXPECT_LT(objects_->uploaded_size, 2 * expected.size());
 }
@@ -83,6 +98,83 @@ TEST_F(ObjectFileStoreTest, PausedWriterHarmsNothingOfItsSuccessor) {
   EXPECT_THROW(paused.commit_changes(), StoreError);
   EXPECT_THROW(paused.discard_changes(), StoreError);
   EXPECT_EQ(read_payloads(open_directory(Access::kRead)), "firstsecond");
+}
+
+TEST_F(ObjectFileStoreTest, OnlyOneOfTwoSimultaneousCommandsBecomesTheWriter) {
+  // Runs `before_write` just before the next write.
+  struct InterruptedStore final : TestObjectStore {
+    Result<std::string> put_object(const std::string& key, ByteSpan content,
+                                   const std::optional<std::string>& expected_tag) override {
+      if (before_write) std::exchange(before_write, {})();
+      return TestObjectStore::put_object(key, content, expected_tag);
+    }
+    std::function<void()> before_write;
+  };
+  const auto objects = std::make_shared<InterruptedStore>();
+  objects_ = objects;
+  write_backup("first");
+  objects->before_write = [&] { open_directory(Access::kWrite); };
+  EXPECT_THROW(open_directory(Access::kWrite), StoreError);
+}
+
+TEST_F(ObjectFileStoreTest, CopyOfListedObjectsHasEverythingThatPrecededTheListing) {
+  // The large part is copied before or after it replaces the small ones.
+  for (const bool copies_large_part_first : {false, true}) {
+    objects_ = std::make_shared<TestObjectStore>();
+    settings_ = {0s};
+    std::map<std::string, StoredObject> copy;
+    BackupDirectory writer = open_directory(Access::kCreate);
+    const Bytes expected = commit_payloads(writer, 10);
+    const std::map<std::string, StoredObject> listed_objects = objects_->objects;
+    for (const auto& [key, object] : listed_objects) {
+      if (key.starts_with("catalog") || (copies_large_part_first && object.content.empty()))
+        copy[key] = object;
+    }
+    commit_payloads(writer, 2 * ObjectOutputFile::kMaxSmallPartCount);
+    const size_t object_count = objects_->objects.size();
+    if (!copies_large_part_first) settings_.replaced_part_lifetime = -1s;
+    open_directory(Access::kWrite);
+    EXPECT_EQ(objects_->objects.size() < object_count, !copies_large_part_first);
+    for (const auto& [key, object] : listed_objects) {
+      if (objects_->objects.contains(key)) copy.try_emplace(key, objects_->objects[key]);
+    }
+    objects_->objects = copy;
+    EXPECT_TRUE(read_payloads(open_directory(Access::kRead)) == expected);
+  }
+}
+
+TEST_F(ObjectFileStoreTest, ReaderOfAGrowingFileDownloadsOnlyTheNewBlocks) {
+  settings_ = {0s};
+  BackupDirectory writer = open_directory(Access::kCreate);
+  RangeReader reader(writer, {});
+  std::vector<StreamFile> files;
+  const Bytes payload(100 * kKibibyte, 'r');
+  RedoOffset end;
+  for (int step = 0; step < 200; ++step) {
+    const RedoOffset start = std::exchange(end, {end.value + payload.size()});
+    writer.append_block(files, {{0, start, end}}, payload).ranges = {{0, {}, end}};
+    writer.commit_changes();
+    reader.select_files(files);
+    ASSERT_TRUE(reader.read_frames({0, start}).get_span() == payload);
+  }
+  EXPECT_LT(objects_->downloaded_size, 3 * end.value);
+}
+
+TEST_F(ObjectFileStoreTest, CatalogKeepsAClusterVersionThatThisReleaseSupports) {
+  const ClusterVersion newest = get_process_versions().get_range().newest;
+  for (const bool is_encrypted : {false, true}) {
+    objects_->objects.clear();
+    if (is_encrypted) cipher_ = std::make_shared<Cipher>("key");
+    BackupDirectory writer = open_directory(Access::kCreate);
+    writer.raise_cluster_version(newest);
+    const Bytes expected = commit_payloads(writer, 1);
+    EXPECT_EQ(open_directory(Access::kRead).get_cluster_version(), newest);
+    EXPECT_TRUE(read_payloads(open_directory(Access::kRead)) == expected);
+    writer.raise_cluster_version(newest + 1);
+    writer.commit_changes();
+    EXPECT_THAT([&] { open_directory(Access::kRead); },
+                testing::ThrowsMessage<BackupError>(testing::HasSubstr("this release supports")));
+  }
 }
 
 TEST_F(ObjectFileStoreTest, OutageIsNotTakenForDamage) {

@@ -51,7 +51,8 @@ std::optional<BaseMismatch> PageScnChecker::find_mismatch(const Series& series, 
     if (!is_current_base(*base)) {
       replay_.emplace(
           Replay{checkpoint, base->end_time,
-                 RedoMerger(series.decode_record().configuration, checkpoint.starts, checkpoint.scn)});
+                 RedoMerger(series.decode_record().configuration, checkpoint.starts, checkpoint.scn),
+                 RangeReader(directory_, {})});
     }
     const Scn end_scn = get_last_target_scn(series, *base);
     // The flag stays set after an exception or a mismatch.
@@ -71,12 +72,12 @@ std::optional<BaseMismatch> PageScnChecker::find_mismatch(const Series& series, 
 bool PageScnChecker::replay_redo(const Series& series, Scn end_scn, TimePoint deadline,
                                  BaseMismatch& mismatch) {
   PageReader pages(directory_, series.bases[mismatch.base_index]);
-  RangeReader redo(directory_, series.list_redo_files(replay_->checkpoint));
+  replay_->redo.select_files(series.list_redo_files(replay_->checkpoint));
   while (std::chrono::steady_clock::now() < deadline) {
     if (const std::optional<MergedRecord> record = replay_->merger.take_next_record(end_scn)) {
       if (!record->is_void) replay_record(*record, pages, mismatch);
     } else if (replay_->merger.get_watermark() < end_scn) {
-      add_next_frames(redo, series.streams.size());
+      add_next_frames(series.streams.size());
     } else {
       return true;
     }
@@ -85,12 +86,13 @@ bool PageScnChecker::replay_redo(const Series& series, Scn end_scn, TimePoint de
 }
 
 // Reading only the stream that holds back the watermark bounds the memory.
-void PageScnChecker::add_next_frames(RangeReader& redo, size_t stream_count) {
+void PageScnChecker::add_next_frames(size_t stream_count) {
   RedoMerger& merger = replay_->merger;
   for (StreamIndex stream = 0; stream < stream_count; ++stream) {
     const StreamPosition& end = merger.get_queue_end(stream);
     if (end.scn != merger.get_watermark()) continue;
-    return get_value(merger.add_frames(stream, remove_frame_values(redo.read_frames({stream, end.offset}))));
+    return get_value(
+        merger.add_frames(stream, remove_frame_values(replay_->redo.read_frames({stream, end.offset}))));
   }
 }
 

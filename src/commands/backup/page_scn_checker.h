@@ -48,6 +48,7 @@ class PageScnChecker {
     Checkpoint checkpoint;
     WallTime end_time;
     RedoMerger merger;
+    RangeReader redo;
     absl::flat_hash_map<uint64_t, std::vector<Scn>> page_scns;  // By the index of a group of pages.
     bool is_skipped = false;
   };
@@ -55,7 +56,7 @@ class PageScnChecker {
   // Returns whether it has reached `end_scn`.
   bool replay_redo(const Series& series, Scn end_scn, TimePoint deadline, BaseMismatch& mismatch);
   void replay_record(MergedRecord record, PageReader& pages, BaseMismatch& mismatch);
-  void add_next_frames(RangeReader& redo, size_t stream_count);
+  void add_next_frames(size_t stream_count);
   [[nodiscard]] Scn& load_page_scn(PageId page_id, PageReader& pages);
 
   const BackupDirectory& directory_;

@@ -86,6 +86,10 @@ class Restorer {
     ClusterState state = cluster_.fetch_state();
     check_target(state);
     if (state.record && state.record->is_initialized) return false;
+    // The sites adopt it with the next request. A cluster with a database must not, which would finalize its
+    // upgrade.
+    get_value(get_process_versions().adopt_version(
+        std::max(directory_.get_cluster_version(), get_active_version())));
     std::deque<SiteLoader> loaders;
     DatabaseId database_id{cluster_.generate_identifier()};
     progress_ = 0;
@@ -148,19 +152,10 @@ class Restorer {
 
 std::string run_restore(const Config& config, const RestoreOptions& options) {
   BackupDirectory directory(options.directory, Access::kRead);
-  const Catalog stored_catalog = directory.get_catalog();
-  DamagedFiles damaged_files = find_incomplete_files(directory);
-  for (const auto& [number, description] : damaged_files) spdlog::warn("{}", description);
-  // Each further damaged file leads to an earlier base backup, or to a refusal with the remaining ranges.
-  while (true) {
-    directory.get_catalog() = make_intact_catalog(directory, stored_catalog, damaged_files);
-    try {
-      return Restorer(config, options, directory).restore_database();
-    } catch (const FileDamageError& error) {
-      if (!damaged_files.emplace(error.get_file_number(), error.what()).second) throw;
-      spdlog::warn("{}", error.what());
-    }
-  }
+  std::string summary;
+  run_on_intact_catalog(directory,
+                        [&] { summary = Restorer(config, options, directory).restore_database(); });
+  return summary;
 }
 
 }  // namespace redoguard::backup

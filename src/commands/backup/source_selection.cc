@@ -29,8 +29,11 @@ const SiteStatus& get_unchanged_source(const ClusterState& state, const std::str
   return *status;
 }
 
-bool shows_all_acknowledged_commits(const ClusterState& state) {
+bool shows_all_acknowledged_commits(const ClusterState& state, uint64_t leased_epoch_id) {
   const ClusterRecord& record = *state.record;
+  // With `isolation_timeout`, a promotion needs neither the primary nor its standby, but the end of the
+  // lease.
+  if (!state.has_store_majority && leased_epoch_id != record.get_epoch_id()) return false;
   const ClusterConfiguration& configuration = record.configuration;
   const SiteStatus* primary = find_site_status(state.statuses, configuration.primary_site);
   const SiteStatus* standby = find_site_status(state.statuses, configuration.synchronous_site);

@@ -26,7 +26,8 @@ struct SourcePreferences {
 // preferred one, is not the primary, and is not the synchronous standby.
 [[nodiscard]] std::optional<std::string> select_source(const ClusterState& state,
                                                        const SourcePreferences& preferences);
-// Whether every acknowledged commit is in the redo of a site that has answered.
-[[nodiscard]] bool shows_all_acknowledged_commits(const ClusterState& state);
+// Whether every acknowledged commit is in the redo of a site that has answered. The primary of
+// `leased_epoch_id` held the write lease after those commits, and before `state` was fetched.
+[[nodiscard]] bool shows_all_acknowledged_commits(const ClusterState& state, uint64_t leased_epoch_id = 0);
 
 }  // namespace redoguard::backup

@@ -28,12 +28,21 @@ TEST_F(BackupCompletenessTest, DetachedRecordNeedsEverySiteThatCouldHaveChangedI
       state.record = record_;
       state.has_store_majority = has_store_majority;
       for (const std::string& site : sites) state.statuses[site] = statuses_[site];
-      return shows_all_acknowledged_commits(state);
+      return shows_all_acknowledged_commits(state, record_.get_epoch_id());
     };
     EXPECT_TRUE(is_confirmed_by({"a", "b", "c"}));
     EXPECT_FALSE(is_confirmed_by({"a"}));
     EXPECT_FALSE(is_confirmed_by({"b"}));
   }
+}
+
+TEST_F(BackupCompletenessTest, CityWithoutEtcdNeedsTheWriteLease) {
+  ClusterState state;
+  state.record = record_;
+  for (const std::string site : {"a", "b"}) state.statuses[site] = statuses_[site];
+  EXPECT_FALSE(shows_all_acknowledged_commits(state));
+  EXPECT_FALSE(shows_all_acknowledged_commits(state, record_.get_epoch_id() + 1));
+  EXPECT_TRUE(shows_all_acknowledged_commits(state, record_.get_epoch_id()));
 }
 
 TEST_F(BackupCompletenessTest, PrefersASourceWithAnApplier) {

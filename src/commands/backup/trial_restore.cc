@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "commands/backup/archived_redo.h"
+#include "commands/backup/intact_catalog.h"
 #include "commands/backup/trial_cluster.h"
 
 namespace redoguard::backup {
@@ -11,8 +12,10 @@ std::string restore_into_cluster(TrialCluster& cluster, RestoreOptions options, 
   // Its lock also keeps the target from expiring.
   const BackupDirectory directory(options.directory, Access::kRead);
   if (!has_target) {
-    options.target.scn =
-        select_series(directory.get_catalog(), options.target.series_number).front()->last_scn;
+    // A copy of a followed directory can have a catalog that is newer than its files.
+    const Catalog catalog =
+        make_intact_catalog(directory, directory.get_catalog(), find_incomplete_files(directory));
+    options.target.scn = select_series(catalog, options.target.series_number).front()->last_scn;
   }
   spdlog::info("restoring into the temporary directory={}", cluster.get_config().file.parent_path().string());
   std::string summary;

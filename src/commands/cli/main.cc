@@ -48,6 +48,7 @@ int main(int argument_count, char** arguments) {
   register_bench_commands(app);
   register_dev_commands(app);
   require_local_paths(app);
+  require_decimal_integers(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {

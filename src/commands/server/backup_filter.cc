@@ -1,5 +1,6 @@
 #include "commands/server/backup_filter.h"
 
+#include "cluster/control/messages.h"
 #include "commands/admin/relayed_store.h"
 #include "common/protocol/applier_messages.h"
 #include "common/protocol/checkpoint_messages.h"
@@ -18,8 +19,10 @@ bool is_source_read(const Message& message) {
   return has_type<Requests..., SourceRead<Requests>...>(message);
 }
 
-// The owners of the holds that the sites need have no identifier after a slash.
-bool is_command_owner(const std::string& owner) { return owner.find('/') != std::string::npos; }
+// A backup checks values and unused pages under these holds. Storing another owner's hold would replace it.
+bool is_backup_reader(const std::string& owner) {
+  return owner.starts_with("verify/") || owner.starts_with("rejoin/");
+}
 
 }  // namespace
 
@@ -27,16 +30,16 @@ bool is_backup_request(const Message& message) {
   if (has_type<StoreHold>(message)) {
     const Result<StoreHold> request = decode_message<StoreHold>(message);
     return request && request->hold.priority <= HoldPriority::kBackup &&
-           is_command_owner(request->hold.owner);
+           (is_backup_hold_owner(request->hold.owner) || is_backup_reader(request->hold.owner));
   }
   if (has_type<ReleaseHold>(message)) {
     const Result<ReleaseHold> request = decode_message<ReleaseHold>(message);
-    return request && is_command_owner(request->owner);
+    return request && is_backup_hold_owner(request->owner);
   }
   return is_source_read<ListStoredPages, ReadPages, ListSegments, ReadSegment, VerifyFrames>(message) ||
          has_type<GetStorageStatus, ReadConfigurationStore, ConfirmSource, ReadFrames, ReadValues,
-                  VerifySegments, ReadCheckpoint, GetApplierStatus, GetPagesAsOf, HoldSnapshot,
-                  ReleaseSnapshot>(message);
+                  VerifySegments, ReadCheckpoint, GetApplierStatus, GetAgentStatus, GetPagesAsOf,
+                  HoldSnapshot, ReleaseSnapshot>(message);
 }
 
 }  // namespace redoguard

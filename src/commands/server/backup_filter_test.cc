@@ -37,6 +37,15 @@ TEST(BackupFilterTest, ProtectsTheHoldsOfTheSites) {
   }
 }
 
+TEST(BackupFilterTest, ProtectsTheHoldsOfSeedsAndExports) {
+  for (const char* owner : {"copy/0000000000000007", "redo-reader/0000000000000007"}) {
+    EXPECT_FALSE(is_permitted(StoreHold{{owner}})) << owner;
+    EXPECT_FALSE(is_permitted(ReleaseHold{owner})) << owner;
+  }
+  EXPECT_TRUE(is_permitted(StoreHold{{"verify/0000000000000007"}}));
+  EXPECT_FALSE(is_permitted(ReleaseHold{"verify/0000000000000007"}));
+}
+
 TEST(BackupFilterTest, ServerAppliesTheFilterOnlyToTheBackupCredentials) {
   TestCluster cluster;
   Config& config = cluster.get_config();

@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "common/protocol/kept_frames.h"
+
 namespace redoguard {
 namespace {
 
@@ -15,14 +17,6 @@ constexpr std::array<uint64_t, 2> kChunkDistances{0, kChunkSize};
 ValuePosition get_chunk_start(const ValuePosition& position, uint64_t distance = 0) {
   const uint64_t start = position.offset.value / kChunkSize * kChunkSize;
   return {position.stream, {start - std::min(start, distance)}};
-}
-
-// If the disk has lost a truncation and the following writes, it has valid frames of the dropped history.
-bool is_kept_by_cuts(const IntactFrames& frames, const std::vector<EpochCut>& cuts) {
-  return std::ranges::none_of(cuts, [&](const EpochCut& cut) {
-    return frames.epoch <= cut.epoch && frames.range.stream < cut.ends.size() &&
-           frames.range.end > cut.ends[frames.range.stream].offset;
-  });
 }
 
 }  // namespace

@@ -32,6 +32,7 @@ class ValueVerifier {
         sites_(verification.sites),
         timeout_(verification.timeout),
         min_scn_(verification.min_scn),
+        ranges_(verification.ranges),
         output_(output),
         progress_file_(verification.progress_file),
         progress_(progress_file_.get_progress()) {
@@ -188,6 +189,17 @@ class ValueVerifier {
     }
   }
 
+  [[nodiscard]] bool is_selected(const ValueReference& reference) const {
+    if (ranges_.empty()) return true;
+    const auto& [stream, offset] = reference.position;
+    const auto range =
+        std::ranges::upper_bound(ranges_, reference.position, {}, [](const StreamRange& other) {
+          return ValuePosition{other.stream, other.end};
+        });
+    return range != ranges_.end() && range->stream == stream &&
+           range->start.value < offset.value + reference.size;
+  }
+
   void verify_table(const sql::Table& table, bool compares_counters) {
     if (std::exchange(progress_.partial_tree_stamp, table.tree.stamp) != table.tree.stamp)
       progress_.next_key.clear();
@@ -197,6 +209,8 @@ class ValueVerifier {
       ScannedRows rows;
       const auto scan_rows = [&](const RunContext& run) {
         rows = scan_references(run, table, progress_.next_key, chunk_row_count_);
+        std::erase_if(rows.references,
+                      [this](const RowReference& row) { return !is_selected(row.reference); });
       };
       repeat_on_snapshot([&](const RunContext& run) {
         scan_rows(run);
@@ -301,6 +315,7 @@ class ValueVerifier {
   const std::vector<std::string>& sites_;
   const Duration timeout_;
   const Scn min_scn_;
+  const std::vector<StreamRange>& ranges_;
   std::ostream& output_;
   ProgressFile& progress_file_;
   VerificationProgress& progress_;

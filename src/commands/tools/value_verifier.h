@@ -15,6 +15,8 @@ struct ValueVerification {
   // 0.
   bool is_complete = false;
   ProgressFile progress_file;
+  // Ascending. Unless it is empty, only the values that overlap one are verified. Excludes `is_complete`.
+  std::vector<StreamRange> ranges;
 };
 
 // Has each site verify and repair every value that a row references. Names each damaged or missing copy in

@@ -1,5 +1,6 @@
 #include "platform/config/command.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/time/time.h>
 
 #include "platform/config/local_path.h"
@@ -29,6 +30,20 @@ Result<std::optional<WallTime>> parse_time(std::string_view text) {
   return make_error(ErrorCode::kInvalidArgument,
                     "invalid time \"{}\"; expected one with a UTC offset, such as 2027-01-07T11:40:02.5Z",
                     text);
+}
+
+// CLI11 takes a leading 0 for octal and 0x for hexadecimal, and wraps a negative number into an unsigned
+// type.
+std::string normalize_decimal_integer(bool is_signed, std::string& text) {
+  const size_t start = text.starts_with('+') || (is_signed && text.starts_with('-')) ? 1 : 0;
+  if (start == text.size() || text.find_first_not_of("0123456789", start) != std::string::npos)
+    return fmt::format("\"{}\" is not a decimal integer{}", text, is_signed ? "" : " of at least 0");
+  text.erase(start, std::min(text.find_first_not_of('0', start), text.size() - 1) - start);
+  uint64_t unsigned_value = 0;
+  int64_t signed_value = 0;
+  const bool is_in_range =
+      is_signed ? absl::SimpleAtoi(text, &signed_value) : absl::SimpleAtoi(text, &unsigned_value);
+  return is_in_range ? std::string() : fmt::format("{} is out of range", text);
 }
 
 }  // namespace
@@ -122,6 +137,16 @@ void require_local_paths(CLI::App& command) {
     });
   }
   for (CLI::App* subcommand : command.get_subcommands({})) require_local_paths(*subcommand);
+}
+
+void require_decimal_integers(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    const bool is_signed = type_name.starts_with("INT");
+    if (option->get_expected_min() == 0 || (!is_signed && !type_name.starts_with("UINT"))) continue;
+    option->transform(CLI::Validator(std::bind_front(normalize_decimal_integer, is_signed), ""));
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) require_decimal_integers(*subcommand);
 }
 
 }  // namespace redoguard

@@ -42,5 +42,7 @@ void add_backup_key_option(CLI::App& command);
 
 // Makes a URL a usage error for every option of `command` and its subcommands whose type name is FILE or DIR.
 void require_local_paths(CLI::App& command);
+// Makes every option whose type name is INT or UINT decimal, also with leading zeros.
+void require_decimal_integers(CLI::App& command);
 
 }  // namespace redoguard

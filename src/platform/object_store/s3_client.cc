@@ -68,11 +68,11 @@ XmlTree parse_xml(const Bytes& text) {
 }
 
 // kUnavailable if a repetition may succeed.
-Error describe_refusal(const S3Response& response) {
+Error describe_refusal(const S3Request& request, const S3Response& response) {
   const XmlTree tree = parse_xml(response.body);
   const std::string name = tree.get("Error.Code", "");
   ErrorCode code = ErrorCode::kInvalidArgument;
-  if (name == "NoSuchKey") code = ErrorCode::kNotFound;
+  if (name == (request.key.empty() ? "NoSuchBucket" : "NoSuchKey")) code = ErrorCode::kNotFound;
   if (response.status == 412) code = ErrorCode::kConflict;
   if (response.status >= 500 || response.status == 408 || response.status == 429 ||
       name == "RequestTimeout" || name == "ConditionalRequestConflict")
@@ -164,7 +164,7 @@ class S3Client final : public ObjectStore {
     for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
       Result<S3Response> response = perform_request(request);
       if (response && (response->status / 100 == 2 || response->status == 416)) return response;
-      Error error = response ? describe_refusal(*response) : response.error();
+      Error error = response ? describe_refusal(request, *response) : response.error();
       error.message = fmt::format("{} {}/{} at {} failed: {}", request.method, location_.format_url(),
                                   request.key, settings_.endpoint, error.message);
       if (error.code != ErrorCode::kUnavailable || std::chrono::steady_clock::now() + delay > deadline)
@@ -230,8 +230,11 @@ class S3Client final : public ObjectStore {
     curl_easy_setopt(handle.get(), CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
     curl_easy_setopt(handle.get(), CURLOPT_LOW_SPEED_LIMIT, 1L);
     curl_easy_setopt(handle.get(), CURLOPT_LOW_SPEED_TIME, kStallTimeoutSeconds);
-    if (!settings_.authority_file.empty())
+    if (!settings_.authority_file.empty()) {
       curl_easy_setopt(handle.get(), CURLOPT_CAINFO, settings_.authority_file.c_str());
+      // Otherwise libcurl also trusts the system's directory of authorities.
+      curl_easy_setopt(handle.get(), CURLOPT_CAPATH, nullptr);
+    }
     return handle;
   }
 
