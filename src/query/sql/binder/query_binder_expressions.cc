@@ -143,9 +143,13 @@ Expression QueryBinder::make_subquery(Subquery subquery, Type type, std::vector<
     operands.push_back(make_reference(ExpressionKind::kColumn, {origins_[index].type}, index));
   add_bound_size(operands.size() * sizeof(Expression));
   subquery.test.is_correlated = !subquery.query.outer_registers.empty();
+  Expression result =
+      mark_stable_if(true, make_operation(ExpressionKind::kExternal, type, std::move(operands),
+                                          TypeId::kUnknown, std::ssize(subqueries)));
+  // One without an outer column stays invariant, because it runs only once.
+  result.is_volatile = subquery.query.is_volatile;
   subqueries.push_back(std::move(subquery));
-  return mark_stable_if(true, make_operation(ExpressionKind::kExternal, type, std::move(operands),
-                                             TypeId::kUnknown, std::ssize(subqueries) - 1));
+  return result;
 }
 
 Expression QueryBinder::bind_subquery(const PgQuery__SubLink& node) {

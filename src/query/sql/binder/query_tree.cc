@@ -1,8 +1,16 @@
 #include "query/sql/binder/query_tree.h"
 
 #include <algorithm>
+#include <functional>
+
+#include "query/sql/functions/functions.h"
 
 namespace redoguard::sql {
+
+bool has_volatile_rows(const Source& source) {
+  return source.is_volatile || std::ranges::any_of(source.joined_sources, has_volatile_rows) ||
+         (source.with_item != nullptr && source.with_item->query && source.with_item->query->is_volatile);
+}
 
 bool has_subquery(const Expression& expression) {
   return is_subquery(expression) || std::ranges::any_of(expression.arguments, has_subquery);
@@ -44,6 +52,7 @@ void append_conjuncts(Expression condition, std::vector<Expression>& conjuncts) 
 std::optional<Expression> join_conjuncts(std::vector<Expression> conjuncts) {
   if (conjuncts.empty()) return std::nullopt;
   if (conjuncts.size() == 1) return std::move(conjuncts[0]);
+  std::stable_partition(conjuncts.begin(), conjuncts.end(), std::not_fn(has_random_call));
   return make_operation(ExpressionKind::kAnd, {TypeId::kBoolean}, std::move(conjuncts));
 }
 

@@ -232,6 +232,8 @@ inline constexpr std::string_view kStoredCallMarker = "CALL";
 // Likewise for an advisory lock. The `integer` of the expression indexes kAdvisoryLockFunctions.
 inline constexpr std::string_view kAdvisoryLockMarker = "LOCK";
 
+// Whether reading `source` can call a volatile function, also in an item of WITH.
+[[nodiscard]] bool has_volatile_rows(const Source& source);
 [[nodiscard]] bool has_subquery(const Expression& expression);
 
 void add_registers(const Expression& expression, RegisterSet& registers);
@@ -243,7 +245,8 @@ void substitute_registers(Expression& expression,
 void inherit_variance(Expression& expression);
 
 void append_conjuncts(Expression condition, std::vector<Expression>& conjuncts);
-// nullopt if there is none.
+// nullopt if there is none. A volatile conjunct comes last, so it runs only for the rows that the others
+// select.
 [[nodiscard]] std::optional<Expression> join_conjuncts(std::vector<Expression> conjuncts);
 void add_conjunct(Expression conjunct, std::optional<Expression>& condition);
 

@@ -49,9 +49,11 @@ bool produce_rows(const OperatorRun& run, const TableScanNode& scan);
 bool produce_rows(const OperatorRun& run, const ReplicationScanNode& scan);
 bool produce_rows(const OperatorRun& run, const SystemScanNode& scan);
 bool produce_rows(const OperatorRun& run, const FunctionScanNode& scan);
-bool produce_rows(const OperatorRun& run, const WithScanNode& scan);
 bool produce_rows(const OperatorRun& run, const WorkingTableNode& scan);
 bool produce_rows(const OperatorRun& run, const ProjectSetNode& projection);
+
+// In shared_rows.cc.
+bool produce_rows(const OperatorRun& run, const WithScanNode& scan);
 
 // In join_operators.cc.
 bool produce_rows(const OperatorRun& run, const JoinNode& join);

@@ -1,6 +1,7 @@
 #include "query/sql/executor/query_state.h"
 
 #include "query/sql/executor/advisory_locks.h"
+#include "query/sql/executor/shared_rows.h"
 #include "query/sql/routine/routine_frame.h"
 
 namespace redoguard::sql {

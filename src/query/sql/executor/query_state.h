@@ -9,6 +9,8 @@
 
 namespace redoguard::sql {
 
+class SharedRows;
+
 // What an operator or a subquery keeps between its runs.
 struct OperatorState {
   virtual ~OperatorState() = default;
@@ -74,8 +76,10 @@ class QueryState final : ExternalEvaluator {
   }
   void reset_state(size_t index) { states_[index].reset(); }
 
-  std::vector<std::unique_ptr<RowBuffer>> write_rows;  // Per PlanBody::writes.
-  std::vector<std::unique_ptr<RowSpool>> shared_rows;  // Per PlanBody::shared_queries.
+  std::vector<std::unique_ptr<RowBuffer>> write_rows;    // Per PlanBody::writes.
+  std::vector<std::unique_ptr<SharedRows>> shared_rows;  // Per PlanBody::shared_queries.
+  // Of the statements that write and that its routines have started, at any depth.
+  uint64_t nested_write_count = 0;
   std::map<size_t, const RowBuffer*> working_tables;
   std::vector<OperatorStatistics> statistics;  // Per operator, for EXPLAIN ANALYZE.
 
@@ -113,6 +117,28 @@ class QueryState final : ExternalEvaluator {
   size_t frame_count_ = 0;  // Of the ExecutionBuffers::frames in use.
   std::optional<WorkMemory> schema_memory_;
   std::optional<SystemSchema> schema_;
+};
+
+// For a query that is computed completely, although PostgreSQL computes only the rows that are read.
+class RowEffectTracker {
+ public:
+  explicit RowEffectTracker(const QueryState& query)
+      : query_(query), write_count_(query.nested_write_count) {}
+
+  // Called after each row of the query, and once more after its end, which counts as a row.
+  void finish_row() {
+    ++row_count_;
+    if (std::exchange(write_count_, query_.nested_write_count) != query_.nested_write_count)
+      writing_row_count_ = row_count_;
+  }
+  // Whether a function has written for a row after the first `row_count`.
+  [[nodiscard]] bool has_write_after(uint64_t row_count) const { return writing_row_count_ > row_count; }
+
+ private:
+  const QueryState& query_;
+  uint64_t write_count_;
+  uint64_t row_count_ = 0;
+  uint64_t writing_row_count_ = 0;
 };
 
 // While it exists, rows use another frame, so the values of the current row stay valid. Requires a

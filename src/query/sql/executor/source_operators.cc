@@ -189,25 +189,6 @@ bool produce_rows(const OperatorRun& run, const FunctionScanNode& scan) {
   return run.yield_rows(rows.get_rows(), scan.columns);
 }
 
-bool produce_rows(const OperatorRun& run, const WithScanNode& scan) {
-  Execution& execution = run.execution;
-  if (scan.is_write) return run.yield_rows(execution.query->write_rows[scan.index]->get_rows(), scan.columns);
-  const SharedQuery& query = execution.body.shared_queries[scan.index];
-  std::unique_ptr<RowSpool> own_rows;
-  std::unique_ptr<RowSpool>& rows = query.is_correlated ? own_rows : execution.query->shared_rows[scan.index];
-  if (rows == nullptr) {
-    rows = std::make_unique<RowSpool>("a WITH query");
-    Bytes row;
-    run_operator(execution, query.plan.root, [&] {
-      row.clear();
-      append_registers(execution, query.plan.outputs, row);
-      rows->add_row(row);
-      return true;
-    });
-  }
-  return run.yield_rows(*rows, scan.columns);
-}
-
 bool produce_rows(const OperatorRun& run, const WorkingTableNode& scan) {
   return run.yield_rows(run.execution.query->working_tables.at(scan.working_table_id)->get_rows(),
                         scan.columns);

@@ -1,7 +1,7 @@
 // Runs the parts of a statement in their order.
 
 #include "query/sql/catalog/schema_statement.h"
-#include "query/sql/executor/operators.h"
+#include "query/sql/executor/shared_rows.h"
 #include "query/sql/executor/trigger_executor.h"
 #include "query/sql/routine/routine_frame.h"
 
@@ -47,6 +47,9 @@ uint64_t execute_with_writes(Execution& execution, ByteSpan copy_batch, RowSink&
   const uint64_t row_count = execute_operation(execution, copy_batch, sink);
   for (size_t index = writes.size(); index-- > 0;) {
     if (!writes[index].is_read) execute_with_write(execution, writes[index], nullptr);
+  }
+  for (const std::unique_ptr<SharedRows>& rows : execution.query->shared_rows) {
+    if (rows != nullptr) rows->check_unread_rows();
   }
   return row_count;
 }

@@ -29,7 +29,12 @@ Expression make_function_call(TypeCoercer& coercer, std::string_view name,
 }
 
 bool has_random_call(const Expression& expression) {
-  return expression.is_volatile || std::ranges::any_of(expression.arguments, has_random_call);
+  return (expression.is_volatile && !expression.is_invariant) ||
+         std::ranges::any_of(expression.arguments, has_random_call);
+}
+
+bool has_side_effects(const Expression& expression) {
+  return expression.is_volatile || std::ranges::any_of(expression.arguments, has_side_effects);
 }
 
 void number_random_calls(Expression& expression, uint32_t& call_count) {

@@ -21,7 +21,7 @@ bool mark_uses_as_variable(Expression& expression) {
 
 void RepeatedOperand::set_use_count(size_t use_count, VolatileEvaluation evaluation) {
   if (use_count <= 1) return;
-  // A subquery is a kExternal that does not show the calls in it.
+  // A subquery or a stored call is also too expensive to repeat.
   if (has_random_call(operand_) || contains_kind(operand_, ExpressionKind::kExternal)) {
     is_shared_ = evaluation == VolatileEvaluation::kOnce;
   } else {

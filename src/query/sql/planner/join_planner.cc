@@ -23,6 +23,7 @@ constexpr double kEarlyStopFactor = 1e-4;
 struct Conjunct {
   Expression condition;
   RegisterSet registers;
+  bool is_volatile = false;
 };
 
 struct JoinItem {
@@ -39,6 +40,7 @@ struct JoinStep {
   std::vector<const Conjunct*> filters;  // They also test the NULL row of a left join.
   bool uses_lookup = false;
   bool defers_build = false;
+  bool is_repeated = false;  // One run of the join can read the source several times.
   double cost = 0;
   double row_count = 0;  // Of the join so far.
 };
@@ -142,7 +144,8 @@ class JoinPlanner {
   static void add_conjuncts(std::vector<Expression> conditions, std::vector<Conjunct>& conjuncts) {
     for (Expression& condition : conditions) {
       RegisterSet registers = list_registers(condition);
-      conjuncts.push_back({std::move(condition), std::move(registers)});
+      const bool is_volatile = has_random_call(condition);
+      conjuncts.push_back({std::move(condition), std::move(registers), is_volatile});
     }
   }
 
@@ -194,6 +197,17 @@ class JoinPlanner {
     return false;
   }
 
+  [[nodiscard]] bool reads_any_item(const RegisterSet& registers) const {
+    return reads_items(registers, std::vector<bool>(items_.size()), false);
+  }
+
+  // A volatile function of other items is called for the rows of all items that precede it in the text.
+  [[nodiscard]] bool awaits_earlier_item(size_t index, const std::vector<bool>& is_joined) const {
+    const Source& source = *items_[index].source;
+    return source.is_volatile && reads_any_item(source.outer_registers) &&
+           std::cmp_less(std::find(is_joined.begin(), is_joined.end(), false) - is_joined.begin(), index);
+  }
+
   [[nodiscard]] std::vector<JoinStep> choose_steps() const {
     std::vector<JoinStep> best_steps;
     double best_cost = 0;
@@ -223,6 +237,7 @@ class JoinPlanner {
     for (size_t index = 0; index < items_.size(); ++index) {
       const JoinItem& item = items_[index];
       if (is_joined[index] || reads_items(item.dependencies, is_joined, false) ||
+          awaits_earlier_item(index, is_joined) ||
           (steps.empty() && (item.is_nullable || first_index.value_or(index) != index)))
         continue;
       JoinStep step{index};
@@ -236,14 +251,17 @@ class JoinPlanner {
     return best;
   }
 
-  // Each conjunct belongs to the first step that has all its registers.
+  // Each conjunct belongs to the first step that has all its registers. A volatile one that reads no item is
+  // tested for each joined row.
   void assign_conjuncts(const std::vector<bool>& is_joined, bool is_first, JoinStep& step) const {
     const JoinItem& item = items_[step.item_index];
     for (const Conjunct& conjunct : item.on_clause) step.conditions.push_back(&conjunct);
     for (const Conjunct& conjunct : conjuncts_) {
-      if ((is_first || reads_range(conjunct.registers, item.source->registers)) &&
-          !reads_items(conjunct.registers, is_joined, false))
-        (item.is_nullable ? step.filters : step.conditions).push_back(&conjunct);
+      const bool is_due = conjunct.is_volatile && !reads_any_item(conjunct.registers)
+                              ? std::count(is_joined.begin(), is_joined.end(), false) == 0
+                              : (is_first || reads_range(conjunct.registers, item.source->registers)) &&
+                                    !reads_items(conjunct.registers, is_joined, false);
+      if (is_due) (item.is_nullable ? step.filters : step.conditions).push_back(&conjunct);
     }
   }
 
@@ -269,12 +287,14 @@ class JoinPlanner {
     }
     row_count = std::max(row_count, std::min(scan.row_count, 2.0));
     // A source that runs once may still be in a correlated subquery. Another subquery uses the keys better
-    // itself.
-    step.uses_lookup = !is_lateral && !scan.has_join_key && !is_flattened(source) &&
-                       (run_count > 1 ? has_hash_key || has_own_condition || !is_table
-                                      : has_hash_key && source.outer_registers.empty() && !scan.is_ordered &&
-                                            (previous == nullptr || source.queries.empty()));
-    step.defers_build = run_count <= 1 && !source.is_volatile;
+    // itself. A join reads a volatile source once per run.
+    step.uses_lookup =
+        !is_lateral && !scan.has_join_key && (!is_flattened(source) || source.is_volatile) &&
+        (run_count > 1 ? has_hash_key || has_own_condition || !is_table
+                       : has_hash_key && source.outer_registers.empty() && !scan.is_ordered &&
+                             !source.is_volatile && (previous == nullptr || source.queries.empty()));
+    step.defers_build = run_count <= 1;
+    step.is_repeated = run_count > 1 && !step.uses_lookup;
     step.cost = step.uses_lookup ? scan.cost + row_count * kBuildCost + run_count : run_count * scan.cost;
     if (has_hash_key && !scan.has_join_key)
       row_count = std::min(row_count, std::max(2.0, row_count / kAssumedRowCount * kRowsPerKey));
@@ -289,25 +309,46 @@ class JoinPlanner {
   JoinPlan plan_step(const JoinStep& step, RegisterSet required, const RequestedOrder& order) {
     Source& source = *items_[step.item_index].source;
     std::vector<Expression> conditions = copy_conditions(step.conditions);
+    // A condition that no row of the join can change is tested before a function of the source runs.
+    std::vector<Expression> guards;
+    if (has_volatile_rows(source)) {
+      guards = take_conjuncts(conditions, [this](const Expression& condition) {
+        return !has_random_call(condition) && !reads_any_item(list_registers(condition));
+      });
+    }
+    const RepetitionScope scope(planner_, planner_.is_repeated || step.is_repeated);
+    JoinPlan plan = step.uses_lookup ? JoinPlan{plan_lookup(step, std::move(conditions), std::move(required))}
+                                     : plan_item(source, std::move(conditions), std::move(required), order);
+    if (guards.empty()) return plan;
+    PlanNode node = planner_.make_node(
+        JoinNode{}, add_filter(planner_, planner_.make_node(ValuesNode{{{}}}), std::move(guards)));
+    node.inputs.push_back(std::move(plan.root));
+    return {std::move(node), plan.is_ordered};
+  }
+
+  JoinPlan plan_item(Source& source, std::vector<Expression> conditions, RegisterSet required,
+                     const RequestedOrder& order = {}) {
     if (is_flattened(source))
       return plan_join(planner_, {{&source, 1}, std::move(conditions), std::move(required)});
-    if (!step.uses_lookup)
-      return plan_source(planner_, source, std::move(conditions), std::move(required), order);
+    return plan_source(planner_, source, std::move(conditions), std::move(required), order);
+  }
+
+  PlanNode plan_lookup(const JoinStep& step, std::vector<Expression> conditions, RegisterSet required) {
+    Source& source = *items_[step.item_index].source;
     HashLookupNode lookup{take_hash_keys(conditions, source.registers), {}, step.defers_build};
-    std::vector<Expression> own_conditions;
-    std::vector<Expression> join_conditions;
-    for (Expression& condition : conditions) {
-      const bool is_own = is_inside_range(list_registers(condition), source.registers);
-      if (!is_own) add_registers(condition, required);
-      (is_own ? own_conditions : join_conditions).push_back(std::move(condition));
-    }
+    std::vector<Expression> own_conditions = take_conjuncts(conditions, [&](const Expression& condition) {
+      const RegisterSet registers = list_registers(condition);
+      // The hash table outlives a run of the join, and has rows that the run does not ask for.
+      const bool needs_joined_row = has_random_call(condition) && (registers.empty() || planner_.is_repeated);
+      return is_inside_range(registers, source.registers) && !needs_joined_row;
+    });
+    for (const Expression& condition : conditions) add_registers(condition, required);
     lookup.registers = select_registers(required, source.registers);
     for (const SortKey& key : lookup.keys.build_keys) add_registers(key.value, required);
     PlanNode node = planner_.make_node(
-        std::move(lookup),
-        plan_source(planner_, source, std::move(own_conditions), std::move(required)).root);
+        std::move(lookup), plan_item(source, std::move(own_conditions), std::move(required)).root);
     last_lookup_id_ = node.id;
-    return {add_filter(planner_, std::move(node), std::move(join_conditions))};
+    return add_filter(planner_, std::move(node), std::move(conditions));
   }
 
   PlanNode add_join(PlanNode outer, const JoinStep& step, RegisterSet required) {

@@ -96,6 +96,7 @@ struct SharedQuery {
   std::string name;
   QueryPlan plan;
   bool is_correlated = false;  // It then runs for each scan.
+  bool is_streamed = false;  // No scan needs a row again, so it computes only those that its one scan reads.
 };
 
 struct PlanTable {

@@ -153,6 +153,7 @@ void Planner::plan_subqueries(const Expression& expression) {
       hoist_invariants(value);
       add_registers(value, required);
     }
+    const RepetitionScope scope(*this, subquery.test.is_correlated);
     PlanNode root = plan_query(*this, subquery.query, required);
     body.subqueries[index] = {std::move(subquery.test), std::move(root)};
   }

@@ -65,6 +65,7 @@ struct Planner final : BindingHost {
   std::deque<BoundWrite> with_writes;
   std::set<size_t> operator_slots;  // Those that the operators other than scans read.
   size_t query_depth = 0;
+  bool is_repeated = false;  // The operators that are being planned can run several times per statement.
   bool fires_triggers = false;
   bool may_cascade = false;  // It can change a referenced key, and so fire the triggers of other tables.
 
@@ -74,6 +75,20 @@ struct Planner final : BindingHost {
 
   const TableMap& known_tables_;
   size_t added_size_ = 0;
+};
+
+// Sets Planner::is_repeated while it exists.
+class RepetitionScope {
+ public:
+  RepetitionScope(Planner& planner, bool is_repeated)
+      : planner_(planner), was_repeated_(std::exchange(planner.is_repeated, is_repeated)) {}
+  RepetitionScope(const RepetitionScope&) = delete;
+  RepetitionScope& operator=(const RepetitionScope&) = delete;
+  ~RepetitionScope() { planner_.is_repeated = was_repeated_; }
+
+ private:
+  Planner& planner_;
+  bool was_repeated_;
 };
 
 // In select_planner.cc.

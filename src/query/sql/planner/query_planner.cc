@@ -13,6 +13,25 @@ namespace {
 // A chain of WITH items nests more deeply than its text.
 constexpr size_t kMaxQueryDepth = 128;
 
+bool reads_any_register(const Expression& expression, const RegisterSet& registers) {
+  return !registers.empty() && std::ranges::any_of(list_registers(expression),
+                                                   [&](size_t index) { return registers.contains(index); });
+}
+
+RegisterSet list_set_results(std::span<const SetFunction> functions) {
+  RegisterSet registers;
+  for (const SetFunction& function : functions)
+    registers.insert({function.result_register, function.result_register + 1});
+  return registers;
+}
+
+// The part of the select list that is evaluated after ORDER BY and DISTINCT ON.
+struct LateProjection {
+  std::vector<SetFunction> set_functions;
+  std::vector<Expression> targets;  // Empty, or one for each output.
+  RegisterSet inputs;
+};
+
 // Plans the clauses of one query. The operators are built from the sources up, and each gets the registers
 // that those above it read.
 class ClausePlanner {
@@ -21,20 +40,25 @@ class ClausePlanner {
 
   PlanNode plan_clauses(RegisterSet required) {
     prepare_clauses(required);
-    RegisterSet lock_registers;
+    RegisterSet early_registers;  // Those below the select list that the operators above it read.
     for (const RowLock& lock : query_.locks) {
-      lock_registers.insert(lock.row_key_register);
+      early_registers.insert(lock.row_key_register);
       planner_.body.tries_locks |= lock.wait_policy != LockWaitPolicy::kWait;
     }
-    required.insert(lock_registers.begin(), lock_registers.end());
+    required.insert(early_registers.begin(), early_registers.end());
     const bool has_distinct_rows = query_.sources.size() == 1 &&
                                    query_.sources[0].kind == SourceKind::kTable &&
                                    query_.set_functions.empty();
-    PlanNode node = plan_projection(std::move(lock_registers));
+    LateProjection late = postpone_targets(required);
+    early_registers.insert(late.inputs.begin(), late.inputs.end());
+    PlanNode node = plan_projection(std::move(early_registers));
     const bool is_distinct = !query_.distinct_keys.empty();
     if (is_distinct && !query_.is_distinct_on) node = add_distinct(std::move(node), required);
-    if (!query_.sort_keys.empty() && !is_ordered_) node = add_sort(std::move(node), required);
+    if (!query_.sort_keys.empty() && !is_ordered_)
+      node = add_sort(std::move(node), required, late.set_functions.empty());
     if (is_distinct && query_.is_distinct_on) node = add_distinct(std::move(node), required);
+    if (!late.targets.empty())
+      node = add_projection(std::move(node), std::move(late.set_functions), std::move(late.targets));
     if (!query_.locks.empty())
       node = planner_.make_node(LockNode{std::move(query_.locks), has_distinct_rows}, std::move(node));
     if (query_.offset.kind == ExpressionKind::kNull && query_.limit.kind == ExpressionKind::kNull)
@@ -45,14 +69,20 @@ class ClausePlanner {
   }
 
  private:
-  void prepare_clauses(const RegisterSet& required) {
-    RegisterSet used_outputs = required;
+  [[nodiscard]] RegisterSet list_key_outputs() const {
+    RegisterSet outputs;
     for (const std::vector<SortKey>* keys : {&query_.sort_keys, &query_.distinct_keys}) {
-      for (const SortKey& key : *keys) add_registers(key.value, used_outputs);
+      for (const SortKey& key : *keys) add_registers(key.value, outputs);
     }
+    return outputs;
+  }
+
+  void prepare_clauses(const RegisterSet& required) {
+    RegisterSet used_outputs = list_key_outputs();
+    used_outputs.insert(required.begin(), required.end());
     for (size_t index = 0; index < query_.targets.size(); ++index) {
       Expression& target = query_.targets[index];
-      if (!used_outputs.contains(query_.outputs.begin + index) && !has_random_call(target))
+      if (!used_outputs.contains(query_.outputs.begin + index) && !has_side_effects(target))
         target = {.type = target.type};
     }
     const auto prepare = [this](Expression& expression) { planner_.prepare_expression(expression); };
@@ -63,6 +93,50 @@ class ClausePlanner {
     }
   }
 
+  // As in PostgreSQL, a target that no key needs follows the sort if it has side effects or yields a set, or
+  // if it is expensive and LIMIT may skip it. Changes `required` to the registers that the sort must then
+  // keep.
+  LateProjection postpone_targets(RegisterSet& required) {
+    LateProjection late;
+    if (query_.sort_keys.empty()) return late;
+    const RegisterSet key_outputs = list_key_outputs();
+    RegisterSet set_results = list_set_results(query_.set_functions);
+    if (std::ranges::any_of(key_outputs, [&](size_t index) {
+          return reads_any_register(query_.targets[index - query_.outputs.begin], set_results);
+        })) {
+      set_results.clear();
+    } else {
+      late.set_functions = std::exchange(query_.set_functions, {});
+    }
+    bool has_late_part = !late.set_functions.empty();
+    for (size_t index = 0; index < query_.targets.size(); ++index) {
+      Expression& target = query_.targets[index];
+      const bool is_late =
+          !key_outputs.contains(query_.outputs.begin + index) &&
+          (has_side_effects(target) || reads_any_register(target, set_results) ||
+           (query_.limit.kind != ExpressionKind::kNull && contains_kind(target, ExpressionKind::kExternal)));
+      late.targets.push_back(is_late ? std::exchange(target, {.type = target.type})
+                                     : query_.make_output(index));
+      if (!is_late) continue;
+      has_late_part = true;
+      required.erase(query_.outputs.begin + index);
+      add_registers(late.targets.back(), late.inputs);
+    }
+    if (!has_late_part) return {};
+    for (SetFunction& function : late.set_functions)
+      visit_expressions(function, [&](const Expression& value) { add_registers(value, late.inputs); });
+    for (const size_t index : set_results) late.inputs.erase(index);
+    required.insert(late.inputs.begin(), late.inputs.end());
+    return late;
+  }
+
+  PlanNode add_projection(PlanNode input, std::vector<SetFunction> set_functions,
+                          std::vector<Expression> targets) {
+    if (!set_functions.empty())
+      input = planner_.make_node(ProjectSetNode{std::move(set_functions)}, std::move(input));
+    return planner_.make_node(ProjectNode{std::move(targets), query_.outputs.begin}, std::move(input));
+  }
+
   PlanNode plan_projection(RegisterSet required) {
     for (const Expression& target : query_.targets) add_registers(target, required);
     for (SetFunction& function : query_.set_functions)
@@ -70,17 +144,12 @@ class ClausePlanner {
     PlanNode node = plan_windows(required);
     planner_.prepare_expression(query_.offset);
     planner_.prepare_expression(query_.limit);
-    if (!query_.set_functions.empty())
-      node = planner_.make_node(ProjectSetNode{std::move(query_.set_functions)}, std::move(node));
-    return planner_.make_node(ProjectNode{std::move(query_.targets), query_.outputs.begin}, std::move(node));
+    return add_projection(std::move(node), std::move(query_.set_functions), std::move(query_.targets));
   }
 
   PlanNode plan_windows(RegisterSet& required) {
     // The registers that only later operators write have no value to save.
-    for (const SetFunction& function : query_.set_functions) {
-      required.erase(function.result_register);
-      required.erase(function.result_register + 1);
-    }
+    for (const size_t index : list_set_results(query_.set_functions)) required.erase(index);
     std::vector<SavedRegisters> saved_registers;
     for (Window& window : query_.windows) {
       for (const WindowFunction& function : window.functions)
@@ -116,8 +185,9 @@ class ClausePlanner {
     aggregation.needs_first_row_only = join.is_ordered;
     aggregation.grouping = std::move(grouping);
     PlanNode node = planner_.make_node(std::move(aggregation), std::move(join.root));
-    if (!query_.group_filter) return node;
-    return planner_.make_node(FilterNode{std::move(*query_.group_filter)}, std::move(node));
+    std::vector<Expression> conjuncts;
+    if (query_.group_filter) append_conjuncts(std::move(*query_.group_filter), conjuncts);
+    return add_filter(planner_, std::move(node), std::move(conjuncts));
   }
 
   [[nodiscard]] RequestedOrder get_sort_order() const {
@@ -147,15 +217,16 @@ class ClausePlanner {
         DistinctNode{query_.distinct_keys, select_registers(required, query_.registers)}, std::move(input));
   }
 
-  PlanNode add_sort(PlanNode input, RegisterSet required) {
+  // `keeps_row_count` is false if a set-returning function follows.
+  PlanNode add_sort(PlanNode input, RegisterSet required, bool keeps_row_count) {
     for (const SortKey& key : query_.distinct_keys) add_registers(key.value, required);
     for (size_t index = 0; query_.includes_ties && index < query_.sort_keys.size(); ++index)
       add_registers(query_.sort_keys[index].value, required);
     SortNode sort{query_.sort_keys, select_registers(required, query_.registers)};
     const bool skips_rows =
         std::ranges::count(query_.locks, LockWaitPolicy::kSkipLocked, &RowLock::wait_policy) > 0;
-    if (!query_.is_distinct_on && !query_.includes_ties && !skips_rows && query_.offset.is_invariant &&
-        query_.limit.is_invariant) {
+    if (keeps_row_count && !query_.is_distinct_on && !query_.includes_ties && !skips_rows &&
+        query_.offset.is_invariant && query_.limit.is_invariant) {
       sort.offset = query_.offset;
       sort.limit = query_.limit;
     }
@@ -181,6 +252,14 @@ QueryPlan plan_results(Planner& planner, Query& query) {
   RegisterSet required;
   for (size_t index = outputs.begin; index < outputs.end; ++index) required.insert(index);
   return {plan_query(planner, query, required), outputs};
+}
+
+std::vector<Expression> take_conjuncts(std::vector<Expression>& conjuncts,
+                                       absl::FunctionRef<bool(const Expression&)> predicate) {
+  std::vector<Expression> taken;
+  for (Expression& conjunct : std::exchange(conjuncts, {}))
+    (predicate(conjunct) ? taken : conjuncts).push_back(std::move(conjunct));
+  return taken;
 }
 
 PlanNode add_filter(Planner& planner, PlanNode input, std::vector<Expression> conjuncts) {

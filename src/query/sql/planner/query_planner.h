@@ -51,6 +51,13 @@ struct TablePath {
                                    RegisterSet required, const RequestedOrder& order = {});
 [[nodiscard]] double estimate_row_count(const Source& source);
 
+// In condition_pushdown.cc. Adds a condition on the outputs of `query` to its WHERE or HAVING, if that gives
+// the same rows. Returns whether it has.
+[[nodiscard]] bool push_into_query(Planner& planner, Expression conjunct, Query& query);
+
+// Removes and returns the conjuncts that satisfy `predicate`. Both lists keep their order.
+[[nodiscard]] std::vector<Expression> take_conjuncts(std::vector<Expression>& conjuncts,
+                                                     absl::FunctionRef<bool(const Expression&)> predicate);
 // Returns `input` itself without a conjunct.
 [[nodiscard]] PlanNode add_filter(Planner& planner, PlanNode input, std::vector<Expression> conjuncts);
 [[nodiscard]] SavedRegisters select_registers(const RegisterSet& registers, RegisterRange range);

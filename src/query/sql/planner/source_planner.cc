@@ -1,6 +1,7 @@
 // Plans the items of FROM one by one.
 
 #include <algorithm>
+#include <functional>
 
 #include "query/sql/functions/functions.h"
 #include "query/sql/planner/query_planner.h"
@@ -52,6 +53,11 @@ std::string get_relation_label(const Source& source) {
 JoinPlan plan_table(Planner& planner, const Source& source, std::vector<Expression> conjuncts,
                     RegisterSet required, const RequestedOrder& order) {
   TableScanNode scan;
+  // The scan must not see what the functions of the statement write, so it ends before any of them runs.
+  const bool is_materialized = planner.binder.call_effect >= CallEffect::kWrites;
+  std::vector<Expression> late_conjuncts =
+      is_materialized ? take_conjuncts(conjuncts, has_random_call) : std::vector<Expression>();
+  for (const Expression& conjunct : late_conjuncts) add_registers(conjunct, required);
   // The previous versions of changed rows follow the other rows.
   const bool reads_changed_rows = planner.body.tables[source.table_index].retains_changed_rows;
   if (reads_changed_rows) scan.complete_filter = join_conjuncts(conjuncts);
@@ -64,58 +70,22 @@ JoinPlan plan_table(Planner& planner, const Source& source, std::vector<Expressi
   planner.record_scan(scan.source);
   PlanNode node = planner.make_node(std::move(scan));
   node.relation_name = get_relation_label(source);
-  // The scan must not see what the functions of the statement write.
-  if (planner.binder.call_effect >= CallEffect::kWrites)
+  if (is_materialized)
     node = planner.make_node(MaterializeNode{select_registers(required, source.registers)}, std::move(node));
-  return {std::move(node), path.is_ordered};
-}
-
-// Adds a condition on the outputs of `query` to its WHERE, if that gives the same rows.
-bool push_into_query(Expression conjunct, Query& query) {
-  if (query.offset.kind != ExpressionKind::kNull || query.limit.kind != ExpressionKind::kNull ||
-      !query.windows.empty() || !query.set_functions.empty() || !query.distinct_keys.empty())
-    return false;
-  substitute_registers(conjunct, [&query](size_t index) {
-    return query.outputs.contains(index) ? &query.targets[index - query.outputs.begin] : nullptr;
-  });
-  if (has_subquery(conjunct) || has_random_call(conjunct) || contains_kind(conjunct, ExpressionKind::kLet))
-    return false;
-  if (const std::optional<Grouping>& grouping = query.grouping) {
-    if (grouping->keys.empty() || grouping->sets.size() > 1) return false;
-    for (const size_t index : select_registers(list_registers(conjunct), query.registers)) {
-      // Equal numerics and intervals can have different text forms.
-      if (std::ranges::none_of(grouping->keys, [index](const GroupKey& key) {
-            return key.result_register == index && key.value.kind == ExpressionKind::kColumn &&
-                   std::cmp_equal(key.value.integer, index) && key.value.type.id != TypeId::kNumeric &&
-                   key.value.type.id != TypeId::kInterval;
-          }))
-        return false;
-    }
-  }
-  add_conjunct(std::move(conjunct), query.filter);
-  return true;
+  return {add_filter(planner, std::move(node), std::move(late_conjuncts)), path.is_ordered};
 }
 
 // Applies `conjuncts`, which read `columns`, to one branch of a source.
 PlanNode plan_branch(Planner& planner, Query& query, std::vector<Expression> row, RegisterRange columns,
                      std::span<const Expression> conjuncts, RegisterSet required) {
-  constexpr size_t kMaxPushedSize = 64 * kKibibyte;
-  size_t target_size = 0;
-  for (const Expression& target : query.targets)
-    target_size = std::max(target_size, measure_expression(target));
   std::vector<Expression> filters;
   for (const Expression& conjunct : conjuncts) {
     Expression pushed = conjunct;
     substitute_registers(pushed, [&](size_t index) {
       return columns.contains(index) ? &row[index - columns.begin] : nullptr;
     });
-    const size_t size = measure_expression(pushed);
-    planner.add_plan_size(size);
-    // Substitution multiplies the sizes at each level of nesting.
-    const bool is_small =
-        target_size == sizeof(Expression) || size / sizeof(Expression) * target_size <= kMaxPushedSize;
-    if (is_small && push_into_query(std::move(pushed), query)) continue;
-    add_registers(filters.emplace_back(conjunct), required);
+    if (!push_into_query(planner, std::move(pushed), query))
+      add_registers(filters.emplace_back(conjunct), required);
   }
   RegisterSet required_outputs;
   for (size_t index = 0; index < row.size(); ++index) {
@@ -138,12 +108,19 @@ PlanNode plan_queries(Planner& planner, Source& source, std::vector<Expression> 
         {make_reference(ExpressionKind::kColumn, source.rows[0][index].type, source.columns.begin + index)});
     required.insert(source.columns.begin + index);
   }
+  std::vector<Expression> branch_conjuncts;
+  if (is_concatenation) {
+    branch_conjuncts = std::exchange(conjuncts, {});
+  } else if (source.is_volatile && source.set_operator != SetOperator::kExcept && !source.working_table_id) {
+    // As in PostgreSQL, the functions of a branch do not run for the rows that the conditions reject.
+    branch_conjuncts = take_conjuncts(conjuncts, std::not_fn(has_random_call));
+  }
   std::vector<PlanNode> inputs;
   inputs.reserve(source.queries.size());
   for (size_t index = 0; index < source.queries.size(); ++index) {
-    inputs.push_back(
-        plan_branch(planner, source.queries[index], std::move(source.rows[index]), source.columns,
-                    std::span(conjuncts).first(is_concatenation ? conjuncts.size() : 0), required));
+    const RepetitionScope scope(planner, planner.is_repeated || (source.working_table_id && index > 0));
+    inputs.push_back(plan_branch(planner, source.queries[index], std::move(source.rows[index]),
+                                 source.columns, branch_conjuncts, required));
   }
   PlanNode node = inputs.size() == 1 ? std::move(inputs[0]) : planner.make_node(AppendNode{});
   if (inputs.size() > 1) node.inputs = std::move(inputs);
@@ -178,9 +155,11 @@ PlanNode plan_with_item(Planner& planner, const Source& source, std::vector<Expr
     const bool is_correlated = !item.query->outer_registers.empty();
     if (is_correlated && item.query->is_volatile && item.reference_count > 1)
       throw_unsupported("a correlated and volatile WITH query with several references");
+    const bool is_streamed = item.reference_count == 1 && (is_correlated || !planner.is_repeated);
+    const RepetitionScope scope(planner, is_correlated);
     QueryPlan plan = plan_results(planner, *item.query);
     item.plan_index = planner.body.shared_queries.size();
-    planner.body.shared_queries.push_back({item.name, std::move(plan), is_correlated});
+    planner.body.shared_queries.push_back({item.name, std::move(plan), is_correlated, is_streamed});
   }
   PlanNode node = planner.make_node(
       WithScanNode{!item.query, item.query ? *item.plan_index : *item.write_index, source.columns});
@@ -286,8 +265,13 @@ JoinPlan plan_source(Planner& planner, Source& source, std::vector<Expression> c
   if (source.kind == SourceKind::kTable && !source.table->is_replication_view)
     return plan_table(planner, source, std::move(conjuncts), std::move(required), order);
   for (const Expression& conjunct : conjuncts) add_registers(conjunct, required);
-  PlanNode node = plan_unfiltered_source(planner, source, std::move(required));
+  PlanNode node = plan_unfiltered_source(planner, source, required);
   node.relation_name = get_relation_label(source);
+  // A function is called again only for other arguments.
+  if (planner.is_repeated && source.outer_registers.empty() &&
+      (source.kind == SourceKind::kStoredFunction ||
+       (source.kind == SourceKind::kFunctions && source.is_volatile)))
+    node = planner.make_node(HashLookupNode{{}, select_registers(required, source.columns)}, std::move(node));
   return {add_filter(planner, std::move(node), std::move(conjuncts))};
 }
 

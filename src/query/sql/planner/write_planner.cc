@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "query/sql/functions/functions.h"
 #include "query/sql/planner/query_planner.h"
 #include "query/sql/table/partition_bounds.h"
 
@@ -47,7 +48,25 @@ void plan_defaults(Planner& planner, InsertPlan& insert) {
   }
 }
 
+// PostgreSQL evaluates the values and the defaults of a single row in the order of the table's columns.
+void order_volatile_values(InsertPlan& insert) {
+  std::vector<std::optional<Expression>>& values = insert.rows[0];
+  if (std::ranges::none_of(values, [](const auto& value) { return value && has_side_effects(*value); }))
+    return;
+  const std::vector<Column>& columns = insert.target.table->columns;
+  std::vector<std::optional<Expression>> ordered_values(columns.size());
+  for (size_t position = 0; position < values.size(); ++position)
+    ordered_values[insert.target_columns[position]] = std::move(values[position]);
+  insert.target_columns.clear();
+  for (size_t index = 0; index < columns.size(); ++index) {
+    insert.target_columns.push_back(index);
+    if (!ordered_values[index]) ordered_values[index] = columns[index].default_value;
+  }
+  values = std::move(ordered_values);
+}
+
 void plan_insert(Planner& planner, InsertPlan& insert, std::optional<Query>& query) {
+  if (!query && insert.rows.size() == 1) order_volatile_values(insert);
   for (auto& [index, value] : insert.conflict_update.assignments) prepare_value(planner, value);
   for (Expression& expression : insert.target.returning) prepare_value(planner, expression);
   for (auto& row : insert.rows) {

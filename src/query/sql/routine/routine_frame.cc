@@ -15,7 +15,7 @@ class VisitingSink final : public RowSink {
 
   void write_row(std::span<const Value> values) override {
     is_visiting_ = is_visiting_ && visit_row_(values);
-    needs_rows = is_visiting_ || plan_.kind != StatementKind::kSelect;
+    needs_rows = is_visiting_ || has_own_write(plan_);
   }
 
  private:
@@ -171,6 +171,11 @@ void check_visibility(const Execution& caller, const Plan& plan, bool is_volatil
 
 }  // namespace
 
+bool has_own_write(const Plan& plan) {
+  return !std::holds_alternative<QueryPlan>(plan.body->operation) || !plan.body->writes.empty() ||
+         plan.body->created_table;
+}
+
 RoutineFrame::RoutineFrame(Execution& caller, const StoredFunction& function,
                            std::span<const Value> arguments)
     : variables(function.routine.variables.size()),
@@ -313,6 +318,12 @@ void RoutineFrame::check_permission(const Plan& plan) const {
   if (!function_.record.is_volatile) throw_unsupported("a statement that writes in a non-volatile function");
   if (root_plan_.kind == StatementKind::kSelect || root_plan_.kind == StatementKind::kCopyTo)
     throw_unsupported("a function that writes in this statement");
+  // The function of a view can be replaced by one that writes, which the plans of its readers do not show.
+  for (const Execution* execution = &caller_; execution != nullptr; execution = execution->caller) {
+    if (!execution->is_firing_trigger && !execution->body.tables.empty() &&
+        execution->plan.call_effect < CallEffect::kWrites)
+      throw_unsupported("a function that writes through a view");
+  }
   if (plan.kind < StatementKind::kCreateTable || plan.body->is_anonymous_block) return;
   // A running scan would lose its tree.
   for (const Execution* execution = &caller_; execution != nullptr; execution = execution->caller) {
@@ -325,6 +336,10 @@ void RoutineFrame::check_permission(const Plan& plan) const {
 uint64_t RoutineFrame::run_sql(const PreparedSql& prepared, RowVisitor visit_row) {
   check_permission(*prepared.plan);
   caller_.add_cost(2 * WorkMeter::kUnitCost);
+  if (has_own_write(*prepared.plan)) {
+    for (const Execution* execution = &caller_; execution != nullptr; execution = execution->caller)
+      ++execution->query->nested_write_count;
+  }
   VisitingSink sink(*prepared.plan, visit_row);
   return caller_.query->get_nested_executor().execute_nested_plan(
       caller_, function_.record.definer_id.value_or(caller_.role_id), *prepared.plan, prepared.parameters,

@@ -32,6 +32,13 @@ bool matches_handler(const RoutineBranch& handler, const SqlError& error) {
   });
 }
 
+// The rows of its query that PostgreSQL has computed once a FOR loop has asked for `fetch_count`.
+size_t count_prefetched_rows(size_t fetch_count) {
+  constexpr size_t kFirstBatchSize = 10;
+  constexpr size_t kBatchSize = 50;
+  return kFirstBatchSize + (fetch_count + kBatchSize - kFirstBatchSize - 1) / kBatchSize * kBatchSize;
+}
+
 class RoutineRunner {
  public:
   using ResultWriter = absl::FunctionRef<void(std::span<const Value>)>;
@@ -261,12 +268,12 @@ class RoutineRunner {
       if (!has_targets) return true;
       if (row && allows_one_row)
         throw_raised_error(sqlstate::kTooManyRows, "query returned more than one row");
-      row = RoutineFrame::make_row(plan, values, frame_.takes_field_names(step.targets));
-      return allows_one_row;
+      if (!row) row = RoutineFrame::make_row(plan, values, frame_.takes_field_names(step.targets));
+      return allows_one_row || step.is_dynamic;  // EXECUTE runs its query to the end.
     });
     if (!row && step.is_strict) throw_raised_error(sqlstate::kNoDataFound, "query returned no rows");
     if (has_targets) {
-      row_count = row ? 1 : 0;
+      if (!step.is_dynamic) row_count = row ? 1 : 0;
       frame_.assign_row(step.targets, row ? std::move(*row) : RoutineFrame::make_row(plan, {}));
     }
     set_row_count(row_count);
@@ -370,17 +377,27 @@ class RoutineRunner {
     RoutineFrame::Row dynamic_values;
     const PreparedSql prepared = prepare_query(step, frame_.list_target_types(step.targets), dynamic_values);
     RowBuffer rows("a FOR loop over a query");
+    RowEffectTracker effects(*caller_.query);
     frame_.run_sql(prepared, [&](std::span<const Value> values) {
       buffer_row(values, rows);
+      effects.finish_row();
       return true;
     });
+    effects.finish_row();
     std::span<const ByteSpan> remaining_rows = rows.get_rows();
+    size_t fetch_count = 0;
     const Jump jump = run_loop(step, [&] {
+      ++fetch_count;
       if (remaining_rows.empty()) return false;
       const ByteSpan row = std::exchange(remaining_rows, remaining_rows.subspan(1)).front();
       frame_.assign_row(step.targets, RoutineFrame::make_row(*prepared.plan, decode_buffered_row(row)));
       return true;
     });
+    // Outside a transaction block, DO fetches single rows.
+    if (!has_own_write(*prepared.plan) &&
+        effects.has_write_after(caller_.body.is_anonymous_block ? fetch_count
+                                                                : count_prefetched_rows(fetch_count)))
+      throw_unsupported("leaving a FOR loop over a query whose functions write for the remaining rows");
     set_found(!rows.get_rows().empty());
     return jump;
   }
