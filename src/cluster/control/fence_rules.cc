@@ -7,6 +7,14 @@
 
 namespace redoguard {
 
+SiteRole get_expected_role(const ClusterRecord& record, const std::string& site) {
+  if (record.is_restart_pending() ||
+      (record.promotion && (record.promotion->target == site || is_live_standby(record, site)))) {
+    return SiteRole::kClosed;
+  }
+  return record.configuration.primary_site == site ? SiteRole::kPrimary : SiteRole::kStandby;
+}
+
 Result<FenceMethod> select_fence_method(const ClusterRecord& record, const ProtectionTerm& term,
                                         const SiteStatuses& statuses) {
   const std::string standby = term.get_standby();
@@ -27,7 +35,8 @@ Result<FenceMethod> select_fence_method(const ClusterRecord& record, const Prote
       is_mutation_enabled(Mutation::kForceWithoutFence)) {
     return FenceMethod::kEnded;
   }
-  if (statuses.contains(standby)) return FenceMethod::kStandby;
+  // A site of another database cannot store the promotion.
+  if (statuses.contains(standby) && !statuses.at(standby).is_foreign_to(record)) return FenceMethod::kStandby;
   if (statuses.contains(primary)) return FenceMethod::kPrimary;
   if (term.isolation_timeout != Duration::zero()) return FenceMethod::kIsolationTimeout;
   return make_error(

@@ -17,6 +17,9 @@ enum class FenceMethod : uint8_t {
   kIsolationTimeout,
 };
 
+// The role of a site that is in the epoch of `record`. A pending promotion keeps every possible grantor
+// closed.
+[[nodiscard]] SiteRole get_expected_role(const ClusterRecord& record, const std::string& site);
 // `record` has the pending promotion, and `term` is a live term with a standby. The error tells the operator
 // what is missing.
 [[nodiscard]] Result<FenceMethod> select_fence_method(const ClusterRecord& record, const ProtectionTerm& term,

@@ -54,6 +54,8 @@ Task<Result<Duration>> GrantFence::fence_term(const RoleInputs& inputs, const Pr
       co_return make_error(ErrorCode::kUnavailable, "cannot fence site {}: {}", site,
                            status ? "its storage is unreachable" : status.error().message);
     }
+    if (*method == FenceMethod::kStandby && (*status)->is_foreign_to(inputs.record))
+      co_return make_error(ErrorCode::kUnavailable, "cannot fence site {}: it holds another database", site);
     fenced_sites_.insert(site);
   }
   if (*method == FenceMethod::kPrimary) co_return kWriteGrantWaitTime;

@@ -1,6 +1,9 @@
 #include "cluster/control/requests.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cluster/control/record_order.h"
+#include "common/base/mutation.h"
 #include "common/protocol/applier_messages.h"
 
 namespace redoguard {
@@ -31,21 +34,25 @@ Task<Result<std::optional<SiteStatus>>> RpcPool::fence_site(std::string site, co
                                                             Duration timeout) {
   Result<SiteStatus> status = co_await fetch_site_status(site, timeout);
   if (!status) co_return std::optional<SiteStatus>();
-  if (status->is_empty() || status->is_foreign_to(record)) co_return std::optional(std::move(*status));
-  if (!includes_record(record, *status->control.newest_record)) {
+  if (status->is_foreign_to(record) ||
+      (status->is_empty() && is_mutation_enabled(Mutation::kFenceSkipsEmptySite)))
+    co_return std::optional(std::move(*status));
+  const std::optional<ClusterRecord>& stored = status->control.newest_record;
+  if (stored && !includes_record(record, *stored)) {
     co_return make_error(ErrorCode::kConflict, "site {} has a newer or forked configuration record", site);
   }
   // A primary stops replying when its instances see the record, and must stay open to cancel the promotion.
   const bool stays_open = status->get_role() == SiteRole::kPrimary && !record.is_detached;
   const bool is_open =
-      status->is_in_epoch_of(record) && status->get_role() != SiteRole::kClosed && !stays_open;
-  if (status->control.newest_record->get_id() != record.get_id() || is_open) {
+      status->is_in_epoch_of(record) && status->get_role() >= SiteRole::kStandby && !stays_open;
+  if (!stored || stored->get_id() != record.get_id() || is_open) {
     SiteControlState control = status->control;
     control.newest_record = record;
     status = co_await update_site_record(site, *status, is_open ? SiteRole::kClosed : status->get_role(),
                                          status->get_configuration(), control, timeout);
     if (!status)
       co_return make_error(ErrorCode::kUnavailable, "cannot close site {}: {}", site, status.error().message);
+    if (status->is_empty()) spdlog::info("fenced a site without a complete copy: site={}", site);
   }
   co_return std::optional(std::move(*status));
 }

@@ -38,8 +38,9 @@ class RpcPool {
                                               const ClusterConfiguration& configuration,
                                               const SiteControlState& control, Duration timeout);
   // Closes `site` and stores `record`, a pending promotion, on it, so that its tails are final and it no
-  // longer confirms an earlier record. Returns no status if the site is unreachable. Fails with kConflict if
-  // `record` does not include the site's record.
+  // longer confirms an earlier record. An empty site stores it too, because a seed or rewind opens the same
+  // process. Only a site of another database does not. Returns no status if the site is unreachable. Fails
+  // with kConflict if `record` does not include the site's record.
   Task<Result<std::optional<SiteStatus>>> fence_site(std::string site, const ClusterRecord& record,
                                                      Duration timeout);
   RpcClient& get_client(const Address& address) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/control/fence_rules.h"
 #include "cluster/control/test_roles.h"
 
 namespace redoguard {
@@ -351,6 +352,14 @@ TEST_F(EpochHistoryTest, DeposedSiteOfTheOldestListedEpochCanAdoptItsPromotion) 
   restart_storage(record_.configuration.primary_site);
   promote_site("c", {true});
   EXPECT_EQ(record_.get_first_epoch(), Epoch{10});
+}
+
+TEST_F(RoleRulesTest, StandbyWithAnotherDatabaseIsNoFence) {
+  statuses_.erase("a");
+  record_.promotion = {.target = "c"};
+  EXPECT_TRUE(check_fence_possible(record_, statuses_));
+  ++statuses_.at("b").storage.view.record.configuration.database_id.value;
+  EXPECT_FALSE(check_fence_possible(record_, statuses_));
 }
 
 TEST_F(RoleRulesTest, ForeignDatabaseIsRefused) {

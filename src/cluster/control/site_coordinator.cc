@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/control/export_rules.h"
+#include "cluster/control/fence_rules.h"
 #include "cluster/control/messages.h"
-#include "cluster/control/protection_terms.h"
 #include "cluster/control/site_holds.h"
 #include "common/base/mutation.h"
 #include "common/protocol/applier_messages.h"
@@ -13,14 +13,6 @@ namespace redoguard {
 namespace {
 
 constexpr size_t kMaxQueuedRequestCount = 16;
-
-SiteRole get_expected_role(const ClusterRecord& record, const std::string& site) {
-  if (record.is_restart_pending() ||
-      (record.promotion && (record.promotion->target == site || is_live_standby(record, site)))) {
-    return SiteRole::kClosed;
-  }
-  return record.configuration.primary_site == site ? SiteRole::kPrimary : SiteRole::kStandby;
-}
 
 bool is_closed(const SiteStatus& status) {
   return status.get_role() == SiteRole::kClosed || status.get_role() == SiteRole::kEmpty;

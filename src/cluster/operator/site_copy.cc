@@ -1,5 +1,6 @@
 #include "cluster/operator/site_copy.h"
 
+#include "cluster/control/fence_rules.h"
 #include "cluster/control/record_order.h"
 #include "cluster/operator/pending_writes.h"
 
@@ -12,6 +13,14 @@ bool has_unresolved_fork(const ClusterRecord& record, const SiteStatuses& status
     return !status.is_empty() && !status.is_foreign_to(record) &&
            compare_records(*status.control.newest_record, record) == RecordOrder::kForked;
   });
+}
+
+// A copy would replace that promotion with `record`, and so undo the fence.
+bool holds_forked_promotion(const ClusterRecord& record, const SiteStatus& status) {
+  const std::optional<ClusterRecord>& stored = status.control.newest_record;
+  return stored && stored->promotion &&
+         stored->configuration.database_id == record.configuration.database_id &&
+         !includes_record(record, *stored);
 }
 
 BeginCopy make_begin_request(const SiteCopy& copy, const ClusterConfiguration& configuration,
@@ -78,7 +87,8 @@ Task<Result<>> fetch_sites(SiteCopy& copy) {
                          "site {} holds another database: database_id={} expected_database_id={}", copy.site,
                          own.database_id, configuration.database_id);
   }
-  if (copy.options.is_automatic && has_unresolved_fork(copy.record, state->statuses)) {
+  if (holds_forked_promotion(copy.record, *target) ||
+      (copy.options.is_automatic && has_unresolved_fork(copy.record, state->statuses))) {
     co_return make_error(ErrorCode::kUnavailable, "the configuration record has forked");
   }
   copy.source = *source;
@@ -191,7 +201,10 @@ Task<Result<>> open_standby(SiteCopy& copy) {
   if (!response) co_return make_retryable(get_outcome(response));
   control.copy.reset();
   const ClusterConfiguration configuration = copy.target.get_configuration();
-  co_return co_await update_target(copy, SiteRole::kStandby, configuration, control);
+  // As a standby of its own configuration, the site would grant write leases that a promotion has ended.
+  const SiteRole role =
+      copy.target.is_in_epoch_of(copy.record) ? get_expected_role(copy.record, copy.site) : SiteRole::kClosed;
+  co_return co_await update_target(copy, role, configuration, control);
 }
 
 }  // namespace redoguard

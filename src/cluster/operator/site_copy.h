@@ -85,6 +85,7 @@ Task<Result<>> copy_pages(const SiteCopy& copy, const std::vector<PageId>& page_
 // Returns the source's status. Fails unless it is the primary and can deliver the selected checkpoint.
 Task<Result<SiteStatus>> fetch_valid_source(const SiteCopy& copy);
 Task<Result<>> complete_page_copy(SiteCopy& copy, CopyProgress progress);
+// Ends the copy. While a promotion is pending or not adopted, the site stays closed for its coordinator.
 Task<Result<>> open_standby(SiteCopy& copy);
 
 }  // namespace redoguard

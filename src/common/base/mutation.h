@@ -52,6 +52,7 @@ enum class Mutation {
   kForceWithoutFence,
   kRestartedStandbyGrants,
   kFencedStandbyGrants,
+  kFenceSkipsEmptySite,
   kSkipGrantWait,
 };
 

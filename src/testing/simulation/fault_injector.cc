@@ -60,6 +60,8 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"request-protection-mode", &Self::request_protection_mode, 3, false},
       {"lose-city", &Self::lose_city, 3},
       {"depose-running-primary", &Self::depose_running_primary, 2, false},
+      {"promote-during-seed", &Self::promote_during_seed, 2, true},
+      {"promote-during-rewind", &Self::promote_during_rewind, 2, false},
       {"restart-without-one-site", &Self::restart_without_one_site, 1},
       {"form-outdated-majority", &Self::form_outdated_majority, 2},
       {"restore-old-disks", &Self::restore_old_disks, 3},
@@ -224,6 +226,9 @@ void FaultInjector::end_fault(uint64_t fault_id) {
 void FaultInjector::observe_message(const Host& source, const Host& destination, const Message& message) {
   const uint16_t step_type = message.type == BeginCopy::kType ? UpdateSiteRecord::kType : message.type;
   if (step_type == UpdateSiteRecord::kType || step_type == SetSiteVerification::kType) ++role_step_count_;
+  if (source == operator_.get_host() &&
+      (step_type == UpdateSiteRecord::kType || step_type == ResetStreams::kType))
+    ++copy_step_count_;
   if (message.type == TruncateStreams::kType) workload_.start_burst(30ms);
   if (message.type == AppendHandoffSegment::kType && !message.payload.empty())
     handoff_senders_[source.site] = source;

@@ -128,6 +128,11 @@ class FaultInjector {
   bool follow_advice();
   bool force_promotion(const std::string& site, const std::vector<std::string>& sites_off);
 
+  // copy_faults.cc
+  void promote_during_seed();
+  void promote_during_rewind();
+  void promote_during_copy(const std::string& target, SimulatedOperator::CopyKind kind);
+
   // availability_faults.cc
   void check_progress_during_fault();
   void check_reported_readiness();
@@ -157,6 +162,7 @@ class FaultInjector {
   std::map<uint64_t, std::function<void()>> recoveries_;
   Duration fault_duration_{};     // Of the fault that is being injected.
   uint64_t role_step_count_ = 0;  // Changes of any site's record or verification.
+  uint64_t copy_step_count_ = 0;  // The operator's changes of any site's record or streams.
   Duration expiry_time_{};
   std::vector<Link*> limited_links_;  // Those that had a bottleneck since the last timed check.
   std::map<std::string, std::vector<SimulatedDisk::Image>> disk_images_;

@@ -260,5 +260,25 @@ TEST(RoleCommandsTest, DryRunOnAnIsolatedOldPrimaryReportsALoss) {
   });
 }
 
+// The command that began the switchover is interrupted, and the target is too slow to finish it at once.
+TEST(RoleCommandsTest, CommandThatNamesThePrimaryFailsDuringASwitchover) {
+  check_scenario([](Scenario& scenario) {
+    settle_cluster(scenario);
+    const auto is_stored = scenario.observe_message(RecordChanged::kType);
+    scenario.cluster_operator.start_switchover("b");
+    ASSERT_TRUE(scenario.environment.get_scheduler().run_until([&] { return *is_stored; }, 3s));
+    scenario.cluster_operator.interrupt_commands();
+    for (const Host& host : scenario.cluster.list_instances("b")) {
+      scenario.environment.get_network().stall_service_connections(host, {"a"}, Service::kStorage, 600ms);
+    }
+    scenario.run_for(50ms);
+    EXPECT_THAT(run_command(scenario, kRealRun, &OperatorClient::promote_site, "a", FailoverOptions{}),
+                match_failure("site b is being promoted in place of site a"));
+    EXPECT_THAT(run_command(scenario, kRealRun, &OperatorClient::switch_primary, "a"),
+                match_failure("site b is being promoted in place of site a"));
+    scenario.run_until_primary("b");
+  });
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -106,6 +106,7 @@ const std::vector<std::pair<std::string, Mutation>>& get_mutation_names() {
       {"vote-with-old-store-member", Mutation::kVoteWithOldStoreMember},
       {"fence-discards-accepted", Mutation::kFenceDiscardsAccepted},
       {"reset-erases-values", Mutation::kResetErasesValues},
+      {"fence-skips-empty-site", Mutation::kFenceSkipsEmptySite},
   };
   return kNames;
 }

@@ -297,26 +297,32 @@ void SimulatedOperator::repair_site(const SiteReport& report) {
         report.reasons, [&](const std::string& reason) { return reason.find(text) != std::string::npos; });
   };
   const bool discards_data = sites_to_discard_.erase(report.name) != 0 || is_advised("--discard-data");
-  const auto export_transactions = [this, site = report.name](const ExportRequest& request) {
+  // An operator need not wait for the automatic rejoin.
+  const bool races_with_site = report.role == "deposed" && scheduler_.draw_percent(25);
+  if (discards_data) {
+    start_copy(report.name, CopyKind::kDiscardingSeed);
+  } else if (races_with_site || is_advised("`redoguard rejoin")) {
+    start_copy(report.name, CopyKind::kRejoin);
+  } else if (is_advised("`redoguard seed")) {
+    start_copy(report.name, CopyKind::kSeed);
+  }
+}
+
+void SimulatedOperator::start_copy(const std::string& site, CopyKind kind) {
+  CopyOptions options{.discards_data = kind == CopyKind::kDiscardingSeed};
+  options.export_transactions = [this, site](const ExportRequest& request) {
     cluster_.get_redo_tracker().record_export(site, request);
     spdlog::info("operator exports transactions: site={} last_kept_scn={}", site,
                  request.limit ? get_kept_scn(*request.limit) : Scn{});
     return Result<ExportReport>(ExportReport{"exported"});
   };
-  // An operator need not wait for the automatic rejoin.
-  const bool races_with_site = report.role == "deposed" && scheduler_.draw_percent(25);
-  if (!discards_data && (races_with_site || is_advised("`redoguard rejoin"))) {
-    start_command("rejoin", report.name, [&](OperatorClient& client, OperatorClient::Callback callback) {
-      client.rejoin_site(report.name,
-                         {.export_transactions = export_transactions,
-                          .on_progress = [this](uint64_t, uint64_t) { has_rewound_site_ = true; }},
-                         std::move(callback));
-    });
-  } else if (discards_data || is_advised("`redoguard seed")) {
-    start_command("seed", report.name, [&](OperatorClient& client, OperatorClient::Callback callback) {
-      client.seed_site(report.name, {discards_data, export_transactions}, std::move(callback));
-    });
-  }
+  const bool is_rejoin = kind == CopyKind::kRejoin;
+  if (is_rejoin) options.on_progress = [this](uint64_t, uint64_t) { has_rewound_site_ = true; };
+  start_command(is_rejoin ? "rejoin" : "seed", site,
+                [&](OperatorClient& client, OperatorClient::Callback callback) {
+                  is_rejoin ? client.rejoin_site(site, options, std::move(callback))
+                            : client.seed_site(site, options, std::move(callback));
+                });
 }
 
 }  // namespace redoguard

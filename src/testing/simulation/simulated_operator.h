@@ -13,6 +13,8 @@ class SimulatedOperator {
  public:
   static constexpr const char* kSite = kOperatorSite;
 
+  enum class CopyKind : uint8_t { kRejoin, kSeed, kDiscardingSeed };
+
   struct AdvisedFailover {
     std::string site;
     std::vector<std::string> sites_off;
@@ -25,6 +27,7 @@ class SimulatedOperator {
   void start_failover(const std::string& site, const FailoverOptions& options);
   void start_switchover(const std::string& site);
   void start_protection_change(ProtectionMode mode, const std::string& synchronous_site);
+  void start_copy(const std::string& site, CopyKind kind);
   // Accepts data loss to open a site, if the status advises that or meets the condition of a runbook.
   void start_forced_recovery();
   void interrupt_commands();

@@ -116,6 +116,8 @@ std::vector<std::string> select_fault_names(Mutation mutation) {
       return {"form-outdated-majority"};
     case Mutation::kSeedWithoutSegments:
       return {"lose-disk"};
+    case Mutation::kFenceSkipsEmptySite:
+      return {"promote-during-seed"};
     default:
       return {};
   }

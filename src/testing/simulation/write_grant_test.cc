@@ -142,23 +142,25 @@ TEST(WriteGrantMutationTest, IsolatedCityRulesOutAForcedPromotion) {
       {.mutation = Mutation::kForceWithoutFence}, "two primaries");
 }
 
+// Between the instances of site c and the storage of `site`.
+void set_storage_link_cut(Scenario& scenario, const std::string& site, bool is_cut) {
+  Network& network = scenario.environment.get_network();
+  for (const Host& host : scenario.cluster.list_instances("c")) {
+    is_cut ? network.cut_link(host, {site}) : network.heal_link(host, {site});
+    is_cut ? network.cut_link({site}, host) : network.heal_link({site}, host);
+  }
+}
+
 // Site c reaches only the storage of `site`.
 void force_promotion_through(Scenario& scenario, const std::string& site) {
   settle_cluster(scenario);
   set_city_isolation(scenario, true);
-  Network& network = scenario.environment.get_network();
-  const auto set_storage_cut = [&](bool is_cut) {
-    for (const Host& host : scenario.cluster.list_instances("c")) {
-      is_cut ? network.cut_link(host, {site}) : network.heal_link(host, {site});
-      is_cut ? network.cut_link({site}, host) : network.heal_link({site}, host);
-    }
-  };
-  set_storage_cut(false);
+  set_storage_link_cut(scenario, site, false);
   scenario.run_for(3s);
   scenario.cluster_operator.start_failover("c", kForcedOptions);
   forbid_second_primary(scenario, "c", 3s);
   EXPECT_TRUE(is_writable(scenario, "c"));
-  set_storage_cut(true);
+  set_storage_link_cut(scenario, site, true);
   set_city_isolation(scenario, false);
 }
 
@@ -224,6 +226,62 @@ TEST(WriteGrantTest, FailoverFollowsItsTimeoutAndACutBetweenTheMembersCausesNone
              [&](ClusterSettings& settings) { settings.instance.agent.failover_timeout = timeout; },
          .has_site_d = true});
   }
+}
+
+// The primary also learns of the promotion when it polls its standby, but safety must not depend on that.
+TEST(WriteGrantMutationTest, FencedStandbyGrantsNothing) {
+  check_scenario_with_mutation(
+      [](Scenario& scenario) {
+        scenario.workload.stop_clients();
+        settle_cluster(scenario);
+        set_city_isolation(scenario, true);
+        set_storage_link_cut(scenario, "b", false);
+        scenario.run_for(3s);
+        const auto is_polled = std::make_shared<bool>();
+        scenario.environment.get_network().add_observer(
+            [is_polled](const Host& source, const Host& destination, const Message& message) {
+              *is_polled |= source == Host{"a", {1}} && destination == Host{"b"} &&
+                            message.type == GetStorageStatus::kType;
+            });
+        scenario.environment.get_scheduler().run_until([&] { return *is_polled; }, 10s);
+        scenario.cluster_operator.start_failover("c", kForcedOptions);
+        forbid_second_primary(scenario, "c", 6s);
+        EXPECT_TRUE(is_writable(scenario, "c"));
+        set_storage_link_cut(scenario, "b", true);
+        set_city_isolation(scenario, false);
+      },
+      {.mutation = Mutation::kFencedStandbyGrants,
+       .adjust_settings = [](ClusterSettings& settings) { settings.instance.agent.peer_poll_interval = 2s; }},
+      "two primaries");
+}
+
+// The fault must pass. With kFenceSkipsEmptySite, it must break a promise.
+void check_promotions_during_copies(const std::string& fault_name) {
+  SimulationOptions options{.fault_names = {fault_name}};
+  bool has_fenced_copy = false;
+  run_seeds(options, kScenarioSeedCount, 2, [&](const SimulationResult& result) {
+    EXPECT_EQ(result.failure, "") << "redoguard_simulator --fault " << fault_name << " --seed "
+                                  << result.seed;
+    has_fenced_copy |= std::ranges::count(result.branch_counts, "fenced a site without a complete copy",
+                                          &BranchCount::name) != 0;
+    return true;
+  });
+  EXPECT_TRUE(has_fenced_copy);
+#ifdef REDOGUARD_MUTATIONS
+  options.mutation = Mutation::kFenceSkipsEmptySite;
+  std::string failure;
+  run_seeds(options, 200, 2,
+            [&](const SimulationResult& result) { return (failure += result.failure).empty(); });
+  EXPECT_NE(failure, "");
+#endif
+}
+
+TEST(WriteGrantMutationTest, SeedDoesNotReopenAFencedStandby) {
+  check_promotions_during_copies("promote-during-seed");
+}
+
+TEST(WriteGrantMutationTest, RewindDoesNotReopenAFencedStandby) {
+  check_promotions_during_copies("promote-during-rewind");
 }
 
 }  // namespace
