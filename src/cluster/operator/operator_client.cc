@@ -31,6 +31,19 @@ bool is_role_change_pending(const ClusterRecord& record, const std::string& site
          (record.promotion && record.promotion->target == site);
 }
 
+// The success of a command that names the primary would be undone by a role change that has already begun.
+Result<> check_primary_not_leaving(const ClusterRecord& record, const std::string& site) {
+  const ClusterConfiguration& configuration = record.configuration;
+  const std::string& successor =
+      record.promotion ? record.promotion->target : configuration.switchover_target;
+  if (configuration.primary_site != site || successor.empty() || successor == site) return {};
+  return make_error(
+      ErrorCode::kConflict,
+      "site {} is being promoted in place of site {}; repeat this command when `redoguard status` "
+      "shows that the role change has ended",
+      successor, site);
+}
+
 std::vector<std::string> list_possible_primaries(const std::vector<SiteTopology>& sites,
                                                  const SiteStatuses& statuses) {
   std::vector<std::string> names;
@@ -251,7 +264,8 @@ Task<Result<ClusterRecord>> OperatorClient::request_promotion(const std::string&
     if (status->is_open_primary_of(record) && !is_pending) {
       const GetAgentStatus status_request;
       const Result<AgentStatus> agent = co_await send_to_coordinator(site, *status, status_request);
-      if (agent && agent->holds_write_lease) co_return record;
+      if (agent && agent->holds_write_lease)
+        co_return check_primary_not_leaving(record, site).map([&] { return record; });
     }
     const Result<EmptyResponse> response = co_await send_request(*status);
     if (!response) error = response.error();
@@ -314,7 +328,7 @@ Task<Result<>> OperatorClient::check_sites_stopped(const std::vector<std::string
 Task<Result<>> OperatorClient::store_record_on_site(const ClusterRecord& record, const std::string& site) {
   const Duration timeout = context_.get_status_timeout();
   const Result<SiteStatus> status = co_await context_.clients.fetch_site_status(site, timeout);
-  if (!status || status->is_empty() || status->is_foreign_to(record) ||
+  if (!status || !status->control.newest_record || status->is_foreign_to(record) ||
       compare_records(record, *status->control.newest_record) != RecordOrder::kDescendant) {
     co_return get_outcome(status);
   }
@@ -469,6 +483,7 @@ Task<OperatorClient::Outcome> OperatorClient::run_switchover(std::string site) {
   const ClusterStatus status = co_await context_.collector.fetch_status();
   const ClusterState& state = status.state;
   readiness = state.check_record_found();
+  if (readiness) readiness = check_primary_not_leaving(*state.record, site);
   if (readiness && state.record->configuration.primary_site != site &&
       !is_role_change_pending(*state.record, site)) {
     if (const SiteStatus* target = find_site_status(state.statuses, site))

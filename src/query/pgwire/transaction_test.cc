@@ -241,6 +241,15 @@ TEST_F(TransactionTest, UnconfirmedRowsErrorsAndDescriptionsAreWithheld) {
   EXPECT_EQ(client.run_query("BEGIN; INSERT INTO accounts VALUES (1, 0)"), "C(BEGIN) E(57P03) Z(E)");
 }
 
+TEST_F(TransactionTest, RoleQueriesFailOnAPrimaryWithoutALease) {
+  WireClient client = connect_client();
+  engine_.set_behavior({.access = {.mode = AccessMode::kUnavailable, .stream_count = 4},
+                        .confirmation_error = ErrorCode::kUnavailable});
+  for (const char* query : {"SELECT pg_is_in_recovery()", "SHOW in_hot_standby", "SHOW transaction_read_only",
+                            "SELECT current_setting('transaction_read_only')"})
+    EXPECT_TRUE(client.run_query(query).ends_with("E(57P03) Z(I)")) << query;
+}
+
 TEST_F(TransactionTest, ExpiredVersionGives72000) {
   engine_.set_behavior({.fetch_error = ErrorCode::kSnapshotTooOld});
   EXPECT_EQ(connect_client().run_query("SELECT * FROM accounts"), "E(72000) Z(I)");

@@ -420,7 +420,10 @@ StatementInputs& SnapshotExecution::get_answers() {
   return *answers_;
 }
 
-bool SnapshotExecution::is_in_recovery() { return transaction_.state.is_on_standby; }
+bool SnapshotExecution::is_in_recovery() {
+  transaction_.confirm_primary_role();
+  return transaction_.state.is_on_standby;
+}
 
 Scn SnapshotExecution::get_current_scn() {
   may_need_replacement_ = true;

@@ -117,8 +117,14 @@ void Transaction::set_constraint_modes(const sql::ConstraintModes& modes) {
   state.constraint_modes = std::make_shared<const Bytes>(encode_value(modes));
 }
 
-std::string Transaction::get_setting(std::string_view name) const {
+void Transaction::confirm_primary_role() {
+  if (!state.is_on_standby && context_.environment.engine.get_access().mode != AccessMode::kReadWrite)
+    snapshot.confirm_lease();
+}
+
+std::string Transaction::get_setting(std::string_view name) {
   const std::string lower_name = absl::AsciiStrToLower({name.data(), name.size()});
+  if (lower_name == "transaction_read_only" || lower_name == "in_hot_standby") confirm_primary_role();
   if (lower_name == "transaction_read_only") return state.is_read_only ? "on" : "off";
   if (lower_name == "in_hot_standby") return state.is_on_standby ? "on" : "off";
   if (lower_name == "transaction_isolation" || lower_name == "default_transaction_isolation")

@@ -70,7 +70,9 @@ class Transaction {
   // Whether the transaction may commit writes although the next statement fails.
   [[nodiscard]] bool may_commit_after_error() const { return state.savepoint && may_commit_writes(); }
   // As SHOW; also knows the variables that describe the transaction.
-  [[nodiscard]] std::string get_setting(std::string_view name) const;
+  [[nodiscard]] std::string get_setting(std::string_view name);
+  // On a primary without its write lease, waits or throws like a read: another site may have been promoted.
+  void confirm_primary_role();
 
   // Of the innermost savepoint, or 0.
   [[nodiscard]] uint64_t get_savepoint_number() const {
