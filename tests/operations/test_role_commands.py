@@ -22,6 +22,8 @@ def list_epochs(cluster):
         (["failover"], 2, "--to"),
         (["set-protection", "maximum"], 2, "maximum-protection"),
         (["switchover", "--to", "b", "--timeout", "soon"], 2, "--timeout"),
+        (["stop", ""], 2, "the value is empty"),
+        (["set-protection", "maximum-protection", "--sync-standby", ""], 2, "the value is empty"),
         (["failover", "--to", "x"], 1, "no site named 'x'"),
         (["failover", "--to", "c"], 1, "--accept-data-loss"),
         (

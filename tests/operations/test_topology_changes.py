@@ -40,8 +40,8 @@ class Procedure:
             arguments = shlex.split(self.remaining_commands.pop(0))
             assert arguments[0] == expected_name
             self.deployment.run_command(*arguments)
-            if expected_name == "switchover":
-                self.primary = arguments[-1]
+            if expected_name in ("switchover", "maintenance"):
+                self.primary = self.deployment.get_status()["primary"]
 
     def configure_new_host(self, *processes):
         self.deployment.hosts.update(dict.fromkeys(processes, NEW_HOST))
@@ -143,11 +143,13 @@ def test_rolling_restart(start_procedure):
     with procedure.run_load(expected_epoch=3):
         procedure.restart_instances("abc")
         procedure.restart_processes("a.etcd", "b.etcd", "c.etcd", "c.storage")
-        procedure.run_commands("set-protection")
-        procedure.restart_processes("b.storage")
-        procedure.run_commands("switchover", "set-protection")
-        procedure.restart_processes("a.storage")
-        procedure.run_commands("switchover")
+        for site in "ba":
+            procedure.run_commands("maintenance")
+            procedure.restart_processes(f"{site}.storage")
+            procedure.run_commands("maintenance")
+    status = procedure.deployment.get_status()
+    assert (status["primary"], status["synchronous_standby"]) == ("a", "b")
+    assert status["standby_sites"] == ["a", "b"]
 
 
 @pytest.mark.parametrize(

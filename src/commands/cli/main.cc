@@ -49,6 +49,7 @@ int main(int argument_count, char** arguments) {
   register_dev_commands(app);
   require_local_paths(app);
   require_decimal_integers(app);
+  refuse_empty_values(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {

@@ -94,11 +94,7 @@ CLI::App& add_cluster_command(CLI::App& parent, const std::string& name, const s
 void add_backup_key_option(CLI::App& command) {
   command
       .add_option_function<std::string>(
-          "--key-file",
-          [](const std::string& file) {
-            if (file.empty()) throw CLI::ValidationError("--key-file", "the path is empty");
-            setenv(kKeyFileVariable, file.c_str(), 1);
-          },
+          "--key-file", [](const std::string& file) { setenv(kKeyFileVariable, file.c_str(), 1); },
           fmt::format("The key of an encrypted backup; default ${}", kKeyFileVariable))
       ->type_name("FILE");
 }
@@ -147,6 +143,14 @@ void require_decimal_integers(CLI::App& command) {
     option->transform(CLI::Validator(std::bind_front(normalize_decimal_integer, is_signed), ""));
   }
   for (CLI::App* subcommand : command.get_subcommands({})) require_decimal_integers(*subcommand);
+}
+
+void refuse_empty_values(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_expected_max() == 0) continue;
+    option->check([](const std::string& value) { return value.empty() ? "the value is empty" : ""; });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) refuse_empty_values(*subcommand);
 }
 
 }  // namespace redoguard

@@ -44,5 +44,8 @@ void add_backup_key_option(CLI::App& command);
 void require_local_paths(CLI::App& command);
 // Makes every option whose type name is INT or UINT decimal, also with leading zeros.
 void require_decimal_integers(CLI::App& command);
+// Makes an empty value a usage error for every option and argument of `command` and its subcommands. It would
+// otherwise select the default, such as all sites.
+void refuse_empty_values(CLI::App& command);
 
 }  // namespace redoguard

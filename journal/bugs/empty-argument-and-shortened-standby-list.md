@@ -1,0 +1,8 @@
+# Two routine procedures did more than the operator asked
+
+A model's independent test of 0.7.0 found both.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| `stop "$SITE"` with an unset variable stopped all sites | An empty value looked like an absent one, as it did for `--sync-standby` and `--site` | Every option and argument of every command refuses an empty value | `test_command_changes_nothing` |
+| The manual's rolling restart left the standby list as `b,c`, so after the next failover commits waited for the distant site for good | `--sync-standby` replaces the list, and no step restored it | The restart and the upgrade use `maintenance begin` and `end`, which keep the list and the mode | `test_rolling_restart` |
