@@ -61,3 +61,17 @@ CREATE TRIGGER booked BEFORE INSERT ON bookings FOR EACH ROW
   WHEN (NEW.booked = '2024-01-01 02:00') EXECUTE FUNCTION add_note();
 CREATE TRIGGER disabled AFTER INSERT ON entries EXECUTE FUNCTION add_note();
 ALTER TABLE entries DISABLE TRIGGER disabled;
+CREATE DOMAIN fee AS int DEFAULT 5;
+CREATE TABLE charges (id int PRIMARY KEY, amount fee DEFAULT NULL, is_void bool, created timestamp);
+ALTER TABLE charges ALTER created SET DEFAULT now() AT TIME ZONE 'utc', ALTER is_void SET DEFAULT 1 > 2 OR false;
+INSERT INTO charges VALUES (1, 10, false), (2, 999, true);
+CREATE VIEW valid_amounts AS
+  (WITH charges AS (SELECT * FROM charges WHERE NOT is_void) SELECT amount::int FROM charges) UNION ALL SELECT 0;
+CREATE VIEW charge_counts AS SELECT id, is_void, count(*) FROM charges GROUP BY id;
+CREATE VIEW void_counts AS SELECT count FROM charge_counts WHERE is_void;
+CREATE TABLE rates (id int);
+INSERT INTO rates VALUES (1);
+CREATE VIEW rate_copies AS TABLE rates UNION ALL SELECT * FROM ONLY rates;
+ALTER TABLE rates ADD COLUMN note text;
+CREATE SEQUENCE receipt_numbers MINVALUE 100 MAXVALUE 101 CYCLE;
+CREATE VIEW next_receipt AS SELECT nextval('receipt_numbers') >= 100 AS is_valid;

@@ -22,6 +22,8 @@ USAGE_SCRIPT = """
     INSERT INTO accounts ("Owner Name") VALUES ('new') RETURNING account_id > 2, ticket > 105, balance, state;
     INSERT INTO entries DEFAULT VALUES RETURNING entry_id > 2, nextval('unused_numbers');
     SELECT * FROM notes WHERE author IS DISTINCT FROM 'nobody' ORDER BY 1;
+    SELECT sum(amount) FROM valid_amounts; TABLE void_counts; TABLE rate_copies; TABLE next_receipt;
+    INSERT INTO charges (id) VALUES (3) RETURNING amount, is_void, created IS NOT NULL;
     SELECT obj_description('accounts'::regclass), col_description('accounts'::regclass, 3);
     SELECT conname, contype FROM pg_constraint WHERE connamespace::regnamespace::text LIKE 'dump%' ORDER BY 1;
     SELECT indexname FROM pg_indexes WHERE schemaname LIKE 'dump%' ORDER BY 1;

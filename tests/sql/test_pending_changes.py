@@ -101,6 +101,25 @@ def test_a_schema_change_completes_although_its_table_is_reloaded_repeatedly(slo
         change.result()
 
 
+def test_a_statement_waits_for_the_change_that_decides_its_effect(slow_cluster):
+    with (
+        slow_cluster.connect() as migration,
+        slow_cluster.connect() as writer,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
+        writer.execute("CREATE TABLE statuses (name text PRIMARY KEY); INSERT INTO statuses VALUES ('done')")
+        writer.execute("DELETE FROM orders WHERE id >= 10000")
+        change = executor.submit(
+            migration.execute,
+            "ALTER TABLE orders ALTER status SET NOT NULL, "
+            "ADD FOREIGN KEY (status) REFERENCES statuses ON DELETE CASCADE",
+        )
+        wait_until(lambda: is_default_refused(writer), "the pending constraint")
+        writer.execute("DELETE FROM statuses")
+        change.result()
+        assert writer.execute("SELECT count(*) FROM orders").fetchone() == (0,)
+
+
 def test_a_schema_change_outlasts_a_long_transaction(start_cluster):
     cluster = start_slow_cluster(start_cluster, instance_count=2)
     with (

@@ -329,6 +329,75 @@ TEST_F(IndexTest, TruncateAbortsAPendingForeignKeyInsteadOfFollowingIt) {
   }
 }
 
+class PendingKeyTest : public IndexTest {
+ protected:
+  void SetUp() override {
+    create_table(3000);
+    database.run_query("CREATE TABLE parents (remark text, id int PRIMARY KEY, code int UNIQUE)");
+    database.run_query("INSERT INTO parents SELECT '', n, -n FROM generate_series(1, 100) n");
+  }
+};
+
+TEST_F(PendingKeyTest, KeyThatReplacesOneOfItsNameIsEnforced) {
+  database.run_query("CREATE TABLE others (id int PRIMARY KEY)");
+  database.run_query("INSERT INTO others SELECT generate_series(1, 99)");
+  database.run_query("ALTER TABLE t ADD FOREIGN KEY (v) REFERENCES parents");
+  start_change("ALTER TABLE t DROP CONSTRAINT t_v_fkey, ADD FOREIGN KEY (v) REFERENCES others");
+  EXPECT_EQ(client.commit_query("INSERT INTO t VALUES (-1, 0, 100)"), "23503");
+  EXPECT_EQ(client.commit_query("DELETE FROM others WHERE id = 3"), "23503");
+  EXPECT_EQ(run_remaining_steps(), "completed");
+}
+
+TEST_F(PendingKeyTest, OrphanCannotMoveToAVerifiedKey) {
+  database.run_query("UPDATE t SET v = 777 WHERE id = 2999");
+  for (const char* command : {"ADD FOREIGN KEY (v) REFERENCES parents", "VALIDATE CONSTRAINT owner"}) {
+    start_change(fmt::format("ALTER TABLE t {}", command));
+    EXPECT_EQ(client.commit_query("UPDATE t SET id = -1 WHERE id = 2999"), "23503");
+    EXPECT_EQ(run_remaining_steps(), "23503");
+    run_step(ChangeAction::kAbort);
+    database.run_query(
+        "ALTER TABLE t DROP CONSTRAINT IF EXISTS owner, ADD CONSTRAINT owner FOREIGN KEY (v) "
+        "REFERENCES parents NOT VALID");
+  }
+}
+
+TEST_F(PendingKeyTest, ActionWaitsForTheOutcome) {
+  start_change("ALTER TABLE t ADD FOREIGN KEY (v) REFERENCES parents ON DELETE CASCADE");
+  EXPECT_EQ(client.commit_query("DELETE FROM parents WHERE id = 1"), "55P03");
+  EXPECT_EQ(client.commit_query("DELETE FROM parents WHERE id = 100"), "");
+  EXPECT_EQ(run_remaining_steps(), "completed");
+  EXPECT_EQ(client.commit_query("DELETE FROM parents WHERE id = 1"), "");
+}
+
+TEST_F(PendingKeyTest, ChangesOfTheParentWaitForBothDefinitions) {
+  for (const char* command : {"ADD CONSTRAINT owner FOREIGN KEY (v) REFERENCES parents",
+                              "DROP CONSTRAINT owner, ADD CHECK (u >= 0)"}) {
+    start_change(fmt::format("ALTER TABLE t {}", command));
+    for (const char* query :
+         {"ALTER TABLE parents DROP COLUMN remark", "ALTER TABLE parents DROP CONSTRAINT parents_pkey",
+          "DROP TABLE parents", "DROP TABLE parents CASCADE"})
+      EXPECT_EQ(client.commit_query(query), "55P03") << query;
+    EXPECT_EQ(client.commit_query("ALTER TABLE parents ALTER remark SET DEFAULT 'none'"), "");
+    EXPECT_EQ(run_remaining_steps(), "completed");
+  }
+}
+
+TEST_F(PendingKeyTest, NewKeyWaitsForAParentThatMayLoseItsUniqueKey) {
+  database.run_query("ALTER TABLE t ADD CONSTRAINT single UNIQUE (u)");
+  start_change("ALTER TABLE t DROP CONSTRAINT single, ADD CHECK (u >= 0)");
+  EXPECT_EQ(client.commit_query("CREATE TABLE children (u int REFERENCES t (u))"), "55P03");
+  EXPECT_EQ(client.commit_query("CREATE TABLE children (id int REFERENCES t)"), "");
+}
+
+TEST_F(IndexTest, ChangeOfAUsedObjectKeepsThePendingChange) {
+  create_table(3000);
+  database.run_query("CREATE SEQUENCE numbers");
+  database.run_query("ALTER TABLE t ALTER v SET DEFAULT nextval('numbers')");
+  start_change("ALTER TABLE t ADD CHECK (u >= 0)");
+  EXPECT_EQ(client.commit_query("ALTER SEQUENCE numbers RESTART 5"), "");
+  EXPECT_EQ(run_remaining_steps(), "completed");
+}
+
 TEST_F(IndexTest, BlockOfAnOutdatedDefinitionDoesNotRun) {
   create_table(0);
   EXPECT_EQ(client.commit_query("INSERT INTO t VALUES (1, 1)"), "");

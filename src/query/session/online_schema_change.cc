@@ -5,6 +5,7 @@
 #include "query/program/service_program.h"
 #include "query/session/errors.h"
 #include "query/session/index_loader.h"
+#include "query/sql/catalog/catalog.h"
 
 namespace redoguard {
 namespace {
@@ -16,7 +17,12 @@ constexpr uint32_t kMaxOnlineAttemptCount = 3;
 
 bool is_blocked_by_other_change(const CommitResult& result) {
   return has_status(result, ProgramStatus::kStatementFailed) &&
-         decode_service_output<StatementFailure>(result.output).code == sqlstate::kLockNotAvailable;
+         decode_service_output<StatementFailure>(result.output).source.routine == sql::kPendingChangeRoutine;
+}
+
+void wait_before_retry(const SessionContext& context) {
+  Fiber::get_current().wait_for_wake(
+      std::min(TimePoint::clock::now() + kChangeStepRetryInterval, context.get_deadline()));
 }
 
 // 0 unless the statement has left a pending change.
@@ -56,12 +62,10 @@ class OnlineSchemaChange {
       : context_(context), submitter_(submitter) {}
 
   CommitResult start_change(ProgramBuilder& builder, WallTime transaction_time) {
-    while (true) {
-      CommitResult result =
-          submitter_.submit_commit(builder, transaction_time, context_.variables.get_values().lock_timeout);
-      if (!is_blocked_by_other_change(result)) return result;
-      wait_before_retry();
-    }
+    const Duration lock_timeout = context_.variables.get_values().lock_timeout;
+    return submit_after_pending_changes(context_, lock_timeout, [&] {
+      return submitter_.submit_commit(builder, transaction_time, lock_timeout);
+    });
   }
 
   // Returns the result of the step that has completed the change, or why none has; nullopt if another
@@ -118,7 +122,7 @@ class OnlineSchemaChange {
           TimePoint::clock::now() - progress_time > kMaxChangeStepRefusalDuration) {
         return result;
       }
-      wait_before_retry();
+      wait_before_retry(context_);
     }
   }
 
@@ -132,11 +136,6 @@ class OnlineSchemaChange {
     return next_keepalive_time_;
   }
 
-  void wait_before_retry() const {
-    Fiber::get_current().wait_for_wake(
-        std::min(TimePoint::clock::now() + kChangeStepRetryInterval, context_.get_deadline()));
-  }
-
   SessionContext& context_;
   ProgramSubmitter& submitter_;
   sql::ChangeStatus status_;
@@ -145,6 +144,18 @@ class OnlineSchemaChange {
 };
 
 }  // namespace
+
+CommitResult submit_after_pending_changes(const SessionContext& context, Duration lock_timeout,
+                                          absl::FunctionRef<CommitResult()> submit_commit) {
+  for (std::optional<TimePoint> start_time;;) {
+    CommitResult result = submit_commit();
+    if (!is_blocked_by_other_change(result)) return result;
+    const TimePoint now = TimePoint::clock::now();
+    if (!start_time) start_time = now;
+    if (lock_timeout != 0s && now - *start_time >= lock_timeout) return result;
+    wait_before_retry(context);
+  }
+}
 
 bool can_change_online(const ProgramBuilder& builder) {
   const std::span<const LoggedStatement> statements = builder.get_statements();

@@ -14,4 +14,9 @@ namespace redoguard {
 [[nodiscard]] CommitResult run_online_schema_change(SessionContext& context, ProgramSubmitter& submitter,
                                                     ProgramBuilder& builder, WallTime transaction_time);
 
+// Repeats `submit_commit` while the transaction fails because of another statement's pending change. After
+// `lock_timeout`, unless that is zero, it returns that failure.
+[[nodiscard]] CommitResult submit_after_pending_changes(const SessionContext& context, Duration lock_timeout,
+                                                        absl::FunctionRef<CommitResult()> submit_commit);
+
 }  // namespace redoguard

@@ -254,7 +254,13 @@ CommitResult TransactionCoordinator::submit_commit() {
     lock_timeout = get_shorter_timeout(lock_timeout, get_deferred_lock_timeout());
   const bool enables_calls =
       is_deferring() && result_mode_ == ResultMode::kMessages && !transaction.state.is_read_only;
-  return submitter_.submit_commit(transaction.program, start_time, lock_timeout, result_mode_, enables_calls);
+  const auto submit_program = [&] {
+    return submitter_.submit_commit(transaction.program, start_time, lock_timeout, result_mode_,
+                                    enables_calls);
+  };
+  // A failed commit ends the row locks that earlier round trips have taken.
+  if (!is_deferring() || transaction.state.block != TransactionBlock::kImplicit) return submit_program();
+  return submit_after_pending_changes(context_, lock_timeout, submit_program);
 }
 
 bool TransactionCoordinator::split_group(const CommitResult& result) {

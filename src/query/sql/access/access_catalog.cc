@@ -27,8 +27,8 @@ RoleRecord get_shown_role(SystemExecution& execution, RoleId id) {
   return find_role(execution.schema.get_store(), id).value_or(RoleRecord{.id = id});
 }
 
-int64_t get_role_oid(const RoleRecord& role) {
-  return role.id == kAdministratorRoleId ? kOwnerOid : derive_oid(role.name);
+int64_t get_shown_role_oid(SystemExecution& execution, const RoleRecord& role) {
+  return role.id == kAdministratorRoleId ? kOwnerOid : execution.schema.get_role_oid(role.name);
 }
 
 std::vector<RoleRecord> list_shown_roles(SystemExecution& execution) {
@@ -102,16 +102,16 @@ Value test_privileges(SystemExecution& execution, const RoleRights& rights, cons
                       const Value& keywords, std::string_view column = {}) {
   constexpr std::string_view kGrantOption = " with grant option";
   const AccessList list = read_access_list(execution.schema.get_store(), object);
-  bool has_privilege = false;
+  bool is_granted = false;
   for (std::string keyword : split_privilege_keywords(keywords)) {
     const bool needs_option = keyword.ends_with(kGrantOption);
     if (needs_option) keyword.resize(keyword.size() - kGrantOption.size());
     const PrivilegeSet queried_privilege = find_privilege(keyword);
     if ((queried_privilege & get_all_privileges(object.kind)) == 0) throw_unrecognized_privilege(keyword);
-    has_privilege |= needs_option ? rights.has_privileges_of(list.owner_id)
-                                  : (list.get_privileges(rights, column) & queried_privilege) != 0;
+    is_granted |= needs_option ? rights.has_privileges_of(list.owner_id)
+                               : (list.get_privileges(rights, column) & queried_privilege) != 0;
   }
-  return Value::make_boolean(has_privilege);
+  return Value::make_boolean(is_granted);
 }
 
 CatalogResolver make_session_resolver(SystemExecution& execution) {
@@ -135,8 +135,15 @@ AccessCells describe_access(SystemExecution& execution, const Securable& object,
   std::erase_if(grants, [column](const Grant& grant) { return grant.column != column; });
   const bool is_initial = grants == make_initial_access_list(object, list.owner_id).grants &&
                           object != make_schema_securable(std::string(kPublicSchema));
-  return {get_role_oid(owner), owner.name,
+  return {get_shown_role_oid(execution, owner), owner.name,
           is_initial ? std::nullopt : format_grants(execution, list, column)};
+}
+
+bool has_privilege(SystemExecution& execution, const Securable& object, PrivilegeSet privileges) {
+  if (execution.context.role_id == kAdministratorRoleId) return true;
+  TreeStore& store = execution.schema.get_store();
+  const RoleRights rights(store, execution.context.role_id);
+  return (read_access_list(store, object).get_privileges(rights) & privileges) != 0;
 }
 
 AccessCells describe_system_schema_access(SystemExecution& execution) {
@@ -147,7 +154,7 @@ AccessCells describe_system_schema_access(SystemExecution& execution) {
 
 void add_role_rows(SystemRowWriter& writer) {
   for (const RoleRecord& role : list_shown_roles(writer.execution)) {
-    writer.add_row({{"oid", get_role_oid(role)},
+    writer.add_row({{"oid", get_shown_role_oid(writer.execution, role)},
                     {"rolname", role.name},
                     {"rolsuper", role.is_superuser},
                     {"rolinherit", role.inherits_privileges},
@@ -165,7 +172,7 @@ void add_user_rows(SystemRowWriter& writer) {
   for (const RoleRecord& role : list_shown_roles(writer.execution)) {
     if (!role.can_log_in) continue;
     writer.add_row({{"usename", role.name},
-                    {"usesysid", get_role_oid(role)},
+                    {"usesysid", get_shown_role_oid(writer.execution, role)},
                     {"usecreatedb", role.can_create_databases},
                     {"usesuper", role.is_superuser},
                     {"userepl", role.can_replicate},
@@ -178,8 +185,9 @@ void add_user_rows(SystemRowWriter& writer) {
 void add_membership_rows(SystemRowWriter& writer) {
   for (const RoleRecord& member : list_roles(writer.execution.schema.get_store())) {
     for (const RoleMembership& membership : member.memberships) {
-      writer.add_row({{"roleid", get_role_oid(get_shown_role(writer.execution, membership.group_id))},
-                      {"member", get_role_oid(member)},
+      writer.add_row({{"roleid", get_shown_role_oid(writer.execution,
+                                                    get_shown_role(writer.execution, membership.group_id))},
+                      {"member", get_shown_role_oid(writer.execution, member)},
                       {"grantor", kOwnerOid},
                       {"admin_option", membership.has_admin_option}});
     }
@@ -194,8 +202,8 @@ void add_default_privilege_rows(SystemRowWriter& writer) {
     const std::string_view kind = kKindLetters.substr(static_cast<size_t>(list.object.kind), 1);
     writer.add_row(
         {{"oid", derive_oid(fmt::format("default privileges {} {} {}", list.owner_id, kind, schema))},
-         {"defaclrole", get_role_oid(owner)},
-         {"defaclnamespace", schema.empty() ? 0 : get_namespace_oid(schema)},
+         {"defaclrole", get_shown_role_oid(writer.execution, owner)},
+         {"defaclnamespace", schema.empty() ? 0 : writer.execution.schema.get_namespace_oid(schema)},
          {"defaclobjtype", kind},
          {"defaclacl", format_grants(writer.execution, list, {})}});
   }
@@ -205,7 +213,8 @@ Value get_role_name(SystemExecution& execution, std::span<const Value> arguments
   const int64_t oid = arguments[0].get_integer();
   if (oid == kOwnerOid) return execution.arena.copy_bytes(get_administrator_name(execution));
   const std::vector<RoleRecord> roles = list_roles(execution.schema.get_store());
-  const auto role = std::ranges::find(roles, oid, get_role_oid);
+  const auto role = std::ranges::find(
+      roles, oid, [&execution](const RoleRecord& other) { return get_shown_role_oid(execution, other); });
   return execution.arena.copy_bytes(role != roles.end() ? role->name : fmt::format("unknown (OID={})", oid));
 }
 

@@ -18,6 +18,9 @@ struct AccessCells {
                                           std::string_view column = {});
 // For pg_catalog and information_schema.
 [[nodiscard]] AccessCells describe_system_schema_access(SystemExecution& execution);
+// Whether the role of the statement has one of `privileges`.
+[[nodiscard]] bool has_privilege(SystemExecution& execution, const Securable& object,
+                                 PrivilegeSet privileges);
 
 // The rows of pg_roles, pg_user, pg_auth_members and pg_default_acl.
 void add_role_rows(SystemRowWriter& writer);

@@ -74,6 +74,7 @@ void write_access_list(TreeStore& store, const AccessList& list) {
 
 void create_access_list(TreeStore& store, const Securable& object) {
   const RoleId owner_id = read_creator_id(store);
+  require_existing_role(store, owner_id);
   const SecurableKind kind = object.kind == SecurableKind::kView ? SecurableKind::kTable : object.kind;
   AccessList list = read_default_privileges(store, owner_id, kind, {}).list;
   list.object = object;
@@ -303,25 +304,22 @@ void store_creator_id(TreeStore& store, RoleId creator_id) {
 void update_table_access(TreeStore& store, const TableRecord* old_record, const TableRecord* new_record) {
   if (old_record == nullptr) return create_access_list(store, make_table_securable(*new_record));
   if (new_record == nullptr) return remove_access_list(store, make_table_securable(*old_record));
-  const AccessList old_list = read_access_list(store, make_table_securable(*old_record));
-  const std::vector<ColumnDefinition>& old_columns = old_record->definition.columns;
-  const std::vector<ColumnDefinition>& new_columns = new_record->definition.columns;
-  AccessList list = old_list;
-  for (Grant& grant : list.grants) {
-    if (grant.column.empty() || std::ranges::count(new_columns, grant.column, &ColumnDefinition::name) > 0)
-      continue;
-    // Dropping a column creates a new tree, so within one tree a column keeps its index.
-    const auto index = static_cast<size_t>(
-        std::ranges::find(old_columns, grant.column, &ColumnDefinition::name) - old_columns.begin());
-    if (old_record->tree == new_record->tree && index < new_columns.size()) {
-      grant.column = new_columns[index].name;
-    } else {
-      grant.privileges = 0;
-    }
-  }
-  std::erase_if(list.grants, [](const Grant& grant) { return grant.privileges == 0; });
+  const Securable old_table = make_table_securable(*old_record);
   const Securable table = make_table_securable(*new_record);
-  if (list != old_list || table != list.object) move_access_list(store, std::move(list), table);
+  if (table != old_table) move_access_list(store, read_access_list(store, old_table), table);
+}
+
+void rename_granted_columns(TreeStore& store, const Securable& table,
+                            const std::map<std::string, std::string>& new_names) {
+  const AccessList old_list = read_access_list(store, table);
+  AccessList list = old_list;
+  std::erase_if(list.grants, [&](const Grant& grant) {
+    return !grant.column.empty() && !new_names.contains(grant.column);
+  });
+  for (Grant& grant : list.grants) {
+    if (!grant.column.empty()) grant.column = new_names.at(grant.column);
+  }
+  if (list != old_list) write_access_list(store, list);
 }
 
 void update_object_access(TreeStore& store, const CatalogObject* old_object,

@@ -2,6 +2,8 @@
 
 // The catalog rows with the owner and the privileges of each object. Functions throw SqlError.
 
+#include <map>
+
 #include "query/sql/access/role_store.h"
 #include "query/sql/access/securable.h"
 
@@ -79,5 +81,8 @@ void store_creator_id(TreeStore& store, RoleId creator_id);
 // follows its object through a rename, and never passes to a later object of the same name.
 void update_table_access(TreeStore& store, const TableRecord* old_record, const TableRecord* new_record);
 void update_object_access(TreeStore& store, const CatalogObject* old_object, const CatalogObject* new_object);
+// `new_names` has the old name of each column that remains. The grants on the other columns end.
+void rename_granted_columns(TreeStore& store, const Securable& table,
+                            const std::map<std::string, std::string>& new_names);
 
 }  // namespace redoguard::sql

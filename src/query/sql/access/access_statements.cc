@@ -96,7 +96,10 @@ RoleId resolve_role(TreeStore& store, const PgQuery__RoleSpec& role, RoleId curr
     return get_role_by_name(store, role.rolename).id;
   if (role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_SESSION_USER)
     throw_unsupported("SESSION_USER as the name of a role");
-  if (role.roletype != PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC) return current_id;
+  if (role.roletype != PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC) {
+    require_existing_role(store, current_id);
+    return current_id;
+  }
   if (!allows_public) throw_error(sqlstate::kUndefinedObject, R"(role "public" does not exist)");
   return kPublicRoleId;
 }

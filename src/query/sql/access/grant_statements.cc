@@ -238,6 +238,7 @@ void alter_default_privileges(SchemaStatement& statement, const PgQuery__AlterDe
   const std::vector<Grant> grants = read_grants(*node.action, kind);
   if (!std::ranges::all_of(grants, &std::string::empty, &Grant::column))
     throw_error(kInvalidPrivilegeForObject, "default privileges cannot be set for columns");
+  require_existing_role(store, rights.id);
   if (owner_ids.empty()) owner_ids.push_back(rights.id);
   if (schemas.empty()) schemas.emplace_back();
   for (const RoleId owner_id : owner_ids) {

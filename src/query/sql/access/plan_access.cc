@@ -91,6 +91,10 @@ void AccessCollector::add_object_use(const Securable& object, PrivilegeSet privi
   requirements_.insert({object, privileges, ColumnScope::kAnyColumn, {}, current_view});
 }
 
+void AccessCollector::add_grouping_dependency(const Table& table) {
+  if (current_view) grouping_dependencies_.insert({*current_view, make_securable(table).name});
+}
+
 void AccessCollector::add_source(const Securable& relation, size_t first_register,
                                  std::vector<std::string> columns) {
   sources_[first_register] = {relation, std::move(columns), current_view};
@@ -113,6 +117,7 @@ std::shared_ptr<const PlanAccess> AccessCollector::build_access(std::span<const 
   }
   auto access = std::make_shared<PlanAccess>();
   access->requirements.assign(requirements_.begin(), requirements_.end());
+  access->grouping_dependencies = std::move(grouping_dependencies_);
   access->schema_statement = std::move(schema_statement);
   return access;
 }

@@ -39,6 +39,14 @@ struct AccessRequirement {
   friend auto operator<=>(const AccessRequirement&, const AccessRequirement&) = default;
 };
 
+// The query of `view` groups by the primary key of `table`, and uses another column of it.
+struct GroupingDependency {
+  QualifiedName view;
+  QualifiedName table;
+
+  friend auto operator<=>(const GroupingDependency&, const GroupingDependency&) = default;
+};
+
 // Immutable except for its cache, which is thread-safe. It is valid for the catalog version of its plan.
 struct PlanAccess {
   [[nodiscard]] bool is_known_to_allow(RoleId role_id) const {
@@ -48,6 +56,7 @@ struct PlanAccess {
 
   mutable std::array<std::atomic<RoleId>, 8> allowed_role_ids{};
   std::vector<AccessRequirement> requirements;
+  std::set<GroupingDependency> grouping_dependencies;
   std::string schema_statement;  // Its text, if the plan changes the catalog.
 };
 
@@ -67,6 +76,7 @@ class AccessCollector {
                      std::span<const size_t> column_indexes = {});
   // For a view, a function or a sequence.
   void add_object_use(const Securable& object, PrivilegeSet privileges);
+  void add_grouping_dependency(const Table& table);
   // The registers from `first_register` on hold `columns`, each of which needs SELECT if it is referenced.
   void add_source(const Securable& relation, size_t first_register, std::vector<std::string> columns);
   [[nodiscard]] std::shared_ptr<const PlanAccess> build_access(std::span<const size_t> referenced_registers,
@@ -82,6 +92,7 @@ class AccessCollector {
   };
 
   std::set<AccessRequirement> requirements_;
+  std::set<GroupingDependency> grouping_dependencies_;
   std::multiset<Securable> undescribed_targets_;
   std::map<size_t, ColumnSource> sources_;  // By first register.
 };

@@ -60,6 +60,11 @@ RoleRecord get_role_by_name(TreeStore& store, std::string_view name) {
   return std::move(*role);
 }
 
+void require_existing_role(TreeStore& store, RoleId id) {
+  if (id != kAdministratorRoleId && !find_role(store, id))
+    throw_error(sqlstate::kUndefinedObject, "the role of this session has been dropped");
+}
+
 std::vector<RoleRecord> list_roles(TreeStore& store) {
   std::vector<RoleRecord> roles = list_predefined_roles();
   const Bytes prefix(kRoleRowPrefix);

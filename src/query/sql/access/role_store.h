@@ -48,6 +48,8 @@ struct RoleRecord {
 [[nodiscard]] std::optional<RoleRecord> find_role_by_name(TreeStore& store, std::string_view name);
 // Throws 42704.
 [[nodiscard]] RoleRecord get_role_by_name(TreeStore& store, std::string_view name);
+// Throws 42704 for a dropped role, whose sessions can still be open.
+void require_existing_role(TreeStore& store, RoleId id);
 // In the order of their names.
 [[nodiscard]] std::vector<RoleRecord> list_roles(TreeStore& store);
 

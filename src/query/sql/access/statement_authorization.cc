@@ -87,7 +87,7 @@ class StatementAuthorizer {
         return true;
       case PG_QUERY__NODE__NODE_RENAME_STMT:
         if (node.rename_stmt->relation != nullptr) {
-          check_relation_owner(*node.rename_stmt->relation);
+          check_relation_rename(*node.rename_stmt);
         } else if (node.rename_stmt->object != nullptr) {
           check_owner(
               find_named_securable(statement_, node.rename_stmt->rename_type, *node.rename_stmt->object));
@@ -170,6 +170,13 @@ class StatementAuthorizer {
 
   void check_relation_owner(const PgQuery__RangeVar& relation) {
     check_owner(find_relation_securable(statement_, get_relation_name(relation)));
+  }
+
+  void check_relation_rename(const PgQuery__RenameStmt& node) {
+    const auto relation = find_relation_securable(statement_, get_relation_name(*node.relation));
+    check_owner(relation);
+    // The subname is that of a column, a constraint or a trigger.
+    if (relation && *node.subname == '\0') check_new_name({relation->name.schema, node.newname});
   }
 
   void check_relation_privilege(const PgQuery__RangeVar& relation, PrivilegeSet privileges) {

@@ -87,6 +87,15 @@ void add_dependent_registers(std::span<const Source> sources, const RegisterSet&
   }
 }
 
+// The table that has the column in `register_index`, or nullptr.
+const Table* find_column_table(std::span<const Source> sources, size_t register_index) {
+  for (const Source& source : sources) {
+    if (source.table != nullptr && source.columns.contains(register_index)) return source.table;
+    if (const Table* table = find_column_table(source.joined_sources, register_index)) return table;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 QueryBinder::GroupingSets QueryBinder::bind_grouping_item(const Node& node) {
@@ -232,6 +241,10 @@ void QueryBinder::replace_group_keys(Expression& expression, const RegisterSet& 
     throw_error(sqlstate::kGroupingError,
                 "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",
                 origins_[expression.integer].name);
+  }
+  if (expression.kind == ExpressionKind::kColumn) {
+    if (const Table* table = find_column_table(query.sources, expression.integer))
+      access.add_grouping_dependency(*table);
   }
   for (Expression& argument : expression.arguments) replace_group_keys(argument, grouped_registers);
   inherit_variance(expression);

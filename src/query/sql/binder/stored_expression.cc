@@ -177,6 +177,21 @@ Expression load_expression(const Table& table, const StoredExpression& stored, E
   return bind_definition_text(table, stored.text, use, {read_timestamp, &objects});
 }
 
+std::vector<TypeId> infer_parameter_types(const Table& table, const StoredExpression& stored,
+                                          const Column* assigned_column) {
+  std::vector<UsedObject> used_objects = stored.used_objects;
+  UsedObjectResolver objects(used_objects, nullptr, true);
+  Binder binder({});
+  binder.set_object_resolver(&objects);
+  binder.add_table(table, table.get_local_name());
+  const ParsedExpression parsed(stored.text);
+  Expression expression = binder.bind_expression(parsed.get_root(), "a definition");
+  if (assigned_column != nullptr)
+    expression = binder.coerce_for_assignment(std::move(expression), *assigned_column);
+  binder.resolve_untyped(expression);
+  return binder.get_parameter_types();
+}
+
 Table make_domain_table(Type base_type) { return {.columns = {{"value", base_type}}}; }
 
 Expression load_domain_check(const CheckDefinition& check, const Expression& value) {

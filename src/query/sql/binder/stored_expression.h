@@ -39,6 +39,9 @@ void rebind_expression(const Table& table, ExpressionUse use, const ExpressionEn
                        StoredExpression& stored);
 [[nodiscard]] Expression load_expression(const Table& table, const StoredExpression& stored,
                                          ExpressionUse use);
+// The types that the parameters $n in `stored` get from their positions.
+[[nodiscard]] std::vector<TypeId> infer_parameter_types(const Table& table, const StoredExpression& stored,
+                                                        const Column* assigned_column);
 
 // The table on which the checks of a domain are bound.
 [[nodiscard]] Table make_domain_table(Type base_type);

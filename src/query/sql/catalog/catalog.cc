@@ -30,11 +30,6 @@ T decode_catalog_value(ByteSpan value) {
   return std::move(*decoded);
 }
 
-std::vector<const TableDefinition*> list_definitions(const TableRecord& record) {
-  if (!record.pending_change) return {&record.definition};
-  return {&record.definition, &record.pending_change->definition};
-}
-
 std::vector<TreeId> list_trees(const TableRecord& record) {
   std::vector<TreeId> trees{record.tree};
   for (const TableDefinition* definition : list_definitions(record)) {
@@ -69,6 +64,20 @@ void replace_pending_columns(const Table& table, Expression& expression) {
       std::cmp_greater_equal(expression.integer, table.columns.size())) {
     expression = make_constant(expression.type, table.get_column(expression.integer).get_initial_value());
   }
+}
+
+void add_pending_key(Table& table, ForeignKey key) {
+  for (ForeignKey& current : table.foreign_keys) {
+    ForeignKey validated = current;
+    validated.is_pending = true;
+    if (encode_record(validated) != encode_record(key)) continue;
+    current.is_pending = true;
+    return;
+  }
+  // The change may still fail, so it must not delete or update rows. See ReferenceEnforcer::apply_action.
+  key.update_action = std::min(key.update_action, ReferentialAction::kRestrict);
+  key.delete_action = std::min(key.delete_action, ReferentialAction::kRestrict);
+  table.foreign_keys.push_back(std::move(key));
 }
 
 std::set<std::string> list_parent_tables(const TableRecord* record) {
@@ -215,6 +224,23 @@ void update_related_tables(TreeStore& store, const TableRecord* old_record, Tabl
 
 }  // namespace
 
+std::vector<const TableDefinition*> list_definitions(const TableRecord& record) {
+  if (!record.pending_change) return {&record.definition};
+  return {&record.definition, &record.pending_change->definition};
+}
+
+void throw_pending_change(std::string_view table_name) {
+  throw SqlError(
+      sqlstate::kLockNotAvailable,
+      fmt::format("another statement is building an index or validating a constraint of relation \"{}\"",
+                  table_name),
+      {}, {.routine = std::string(kPendingChangeRoutine)});
+}
+
+void check_no_pending_change(const TableRecord& record) {
+  if (record.pending_change) throw_pending_change(record.definition.name);
+}
+
 Table make_replication_view() {
   Table view{.name = std::string(kReplicationViewName), .is_replication_view = true};
   view.columns = {{"site", {TypeId::kText}},
@@ -283,7 +309,7 @@ void replace_table_record(TreeStore& store, const TableRecord* old_record,
   update_table_access(store, old_record, new_record ? &*new_record : nullptr);
   if (old_record != nullptr) {
     erase_index_names(store, *old_record);
-    if (old_record->pending_change)
+    if (old_record->pending_change && !(new_record && new_record->pending_change))
       store.erase_derived_row(kCatalogTree, make_progress_key(old_record->pending_change->id));
     if (!keeps_name) {
       annotate_old_value(store.get_run(), kCatalogTree, encode_table_record(*old_record));
@@ -328,10 +354,7 @@ Table build_table(const TableRecord& record) {
   table.pending_columns.assign(target.columns.begin() + std::ssize(table.columns), target.columns.end());
   std::ranges::copy_if(target.indexes, std::back_inserter(table.indexes), &Index::is_pending);
   for (ForeignKey& key : target.foreign_keys) {
-    if (!key.is_pending || std::ranges::count(table.foreign_keys, key.name, &ForeignKey::name) > 0) continue;
-    // The change may still fail, so it must not delete or update rows.
-    key.update_action = key.delete_action = ReferentialAction::kNoAction;
-    table.foreign_keys.push_back(std::move(key));
+    if (key.is_pending) add_pending_key(table, std::move(key));
   }
   for (CheckConstraint& check : target.checks) {
     if (check.is_pending)

@@ -33,6 +33,15 @@ struct ChangeProgress {
   bool is_marked = false;  // By ChangeAction::kMark. Every step of the session clears it.
 };
 
+// The ErrorSource::routine of throw_pending_change, by which a session knows that it can wait and try again.
+inline constexpr std::string_view kPendingChangeRoutine = "throw_pending_change";
+
+// Either may be the one that remains, so a change of another object must suit both.
+[[nodiscard]] std::vector<const TableDefinition*> list_definitions(const TableRecord& record);
+// These throw 55P03, for a statement whose effect depends on the outcome of a pending change.
+[[noreturn]] void throw_pending_change(std::string_view table_name);
+void check_no_pending_change(const TableRecord& record);
+
 [[nodiscard]] Bytes encode_table_record(const TableRecord& record);
 // Also reads the earlier format versions.
 [[nodiscard]] TableRecord decode_table_record(ByteSpan value);

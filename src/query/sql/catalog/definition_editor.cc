@@ -86,6 +86,20 @@ void check_storage_parameters(NodeList options) {
   }
 }
 
+std::optional<size_t> TableChange::find_new_index(size_t old_index) const {
+  const auto source = std::ranges::find(sources, old_index, &ColumnSource::old_index);
+  return source == sources.end() ? std::nullopt : std::optional<size_t>(source - sources.begin());
+}
+
+bool TableChange::keeps_columns(const TableDefinition& old_definition) const {
+  for (size_t index = 0; const ColumnDefinition& old_column : old_definition.columns) {
+    if (index == sources.size() || sources[index].old_index != index) return false;
+    const ColumnDefinition& column = definition.columns[index++];
+    if (column.name != old_column.name || column.get_type() != old_column.get_type()) return false;
+  }
+  return true;
+}
+
 DefinitionEditor::DefinitionEditor(TableChange& change, std::string_view statement,
                                    const Environment& environment)
     : change_(change),
@@ -193,8 +207,9 @@ void DefinitionEditor::apply_command(const PgQuery__AlterTableCmd& command, size
       std::ignore = get_column_index();
       return;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
-    // See change_owner.
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner:
+      return;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner:  // See change_owner.
+      change_.changes_owner = true;
       return;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:
       return add_column(*command.def->column_def, command.missing_ok != 0);

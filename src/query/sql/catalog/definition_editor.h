@@ -33,6 +33,11 @@ struct TableChange {
     bool has_conversion = false;      // From USING.
   };
 
+  // The index that a column of the old definition now has, or nullopt if it is dropped.
+  [[nodiscard]] std::optional<size_t> find_new_index(size_t old_index) const;
+  // Whether each column of `old_definition` remains, with its name and its type.
+  [[nodiscard]] bool keeps_columns(const TableDefinition& old_definition) const;
+
   TableDefinition definition;
   std::vector<ColumnSource> sources;     // One for each column.
   bool needs_rewrite = false;            // The rows must be copied to a new tree.
@@ -42,6 +47,8 @@ struct TableChange {
   bool is_recursive = true;              // False with ONLY.
   // It is a change of a partition that follows its parent, so it may alter the inherited parts.
   bool follows_parent = false;
+  bool adds_relation = false;  // An index, a primary key or a sequence.
+  bool changes_owner = false;
 };
 
 // Applies one CREATE TABLE, ALTER TABLE, ALTER INDEX, CREATE INDEX or CREATE TRIGGER to a definition, with
@@ -104,7 +111,9 @@ class DefinitionEditor {
   void set_type(ColumnDefinition& column, const PgQuery__TypeName& name);
   void add_column(const PgQuery__ColumnDef& node, bool is_conditional);
   void change_type(size_t column_index, const PgQuery__ColumnDef& node, size_t command_index);
-  void rebind_expressions(size_t column_index);
+  // These two follow a change of the column's type.
+  void rebind_expressions(size_t column_index, const ColumnDefinition& old_column);
+  void revalidate_constraints(size_t column_index);
   void drop_not_null(size_t column_index);
   void set_default(size_t column_index, std::string_view text);
   void set_generation(size_t column_index, std::string_view text);

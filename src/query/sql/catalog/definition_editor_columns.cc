@@ -4,6 +4,7 @@
 
 #include "query/sql/binder/binder.h"
 #include "query/sql/catalog/definition_editor.h"
+#include "query/sql/catalog/implicit_casts.h"
 #include "query/sql/types/record_codec.h"
 
 namespace redoguard::sql {
@@ -216,6 +217,11 @@ void DefinitionEditor::change_type(size_t column_index, const PgQuery__ColumnDef
   if (node.coll_clause != nullptr)
     check_collation({node.coll_clause->collname, node.coll_clause->n_collname});
   ColumnDefinition& column = definition_.columns[column_index];
+  const std::optional<size_t> old_index = change_.sources[column_index].old_index;
+  if (old_index && column.get_type() != old_columns_.columns[*old_index].type)
+    throw_unsupported(fmt::format("a second change of the type of column \"{}\"", column.name));
+  if (node.raw_default != nullptr && !column.generation.text.empty())
+    throw_unsupported("USING for a generated column");
   for (const ColumnDefinition& other : definition_.columns) {
     if (uses_column(other.generation, column_index))
       throw_unsupported("a change of the type of a column that a generated column uses");
@@ -233,7 +239,7 @@ void DefinitionEditor::change_type(size_t column_index, const PgQuery__ColumnDef
     return expressions;
   };
   const std::vector<Expression> old_expressions = load_row_expressions();
-  const Type old_type = column.get_type();
+  const ColumnDefinition old_column = column;
   set_type(column, *node.type_name);
   const Type type = column.get_type();
   TableChange::ColumnSource& source = change_.sources[column_index];
@@ -246,8 +252,8 @@ void DefinitionEditor::change_type(size_t column_index, const PgQuery__ColumnDef
       {ExpressionUse::kConversion, &get_columns().columns[column_index]}, get_expression_environment(),
       conversion);
   if (column.identity != Identity::kNone) alter_identity(column_index, {});
-  rebind_expressions(column_index);
-  if (is_widening(old_type, type) && !source.has_conversion && !has_domain(column)) {
+  rebind_expressions(column_index, old_column);
+  if (is_widening(old_column.get_type(), type) && !source.has_conversion && !has_domain(column)) {
     // A comparison with char ignores the trailing spaces of a varchar, but not those of a text. PostgreSQL
     // keeps the earlier operator, which the stored text does not name.
     if (!std::ranges::equal(old_expressions, load_row_expressions(), are_equivalent))
@@ -255,22 +261,34 @@ void DefinitionEditor::change_type(size_t column_index, const PgQuery__ColumnDef
     return;
   }
   change_.needs_rewrite = true;
-  for (CheckDefinition& check : definition_.checks)
-    check.is_pending |= check.is_valid && uses_column(check.condition, column_index);
-  for (ForeignKey& key : definition_.foreign_keys)
-    key.is_pending |= key.is_valid && std::ranges::count(key.columns, column_index) > 0;
+  revalidate_constraints(column_index);
 }
 
-// A literal that meets the column may now have another type.
-void DefinitionEditor::rebind_expressions(size_t column_index) {
-  const auto rebind = [this](StoredExpression& stored, ExpressionUse use) {
-    if (!stored.text.empty()) rebind_expression(get_columns(), use, get_expression_environment(), stored);
+void DefinitionEditor::rebind_expressions(size_t column_index, const ColumnDefinition& old_column) {
+  TableDefinition old_definition{
+      .name = definition_.name, .columns = definition_.columns, .schema = definition_.schema};
+  old_definition.columns[column_index] = old_column;
+  const Table old_columns = build_columns(old_definition);
+  const ColumnTypeChange change{
+      old_columns, get_columns(), column_index,
+      old_column.user_type ? std::optional(old_column.user_type->name.name) : std::nullopt};
+  const auto rebind = [&](StoredExpression& stored, ExpressionUse use) {
+    if (stored.text.empty()) return;
+    add_implicit_casts(stored, change, use.kind == ExpressionUse::kDefault);
+    rebind_expression(get_columns(), use, get_expression_environment(), stored);
   };
   rebind(definition_.columns[column_index].default_value,
          {ExpressionUse::kDefault, &get_columns().columns[column_index]});
   definition_.visit_row_expressions([&](StoredExpression& stored) {
     if (uses_column(stored, column_index)) rebind(stored, {ExpressionUse::kConversion});
   });
+}
+
+void DefinitionEditor::revalidate_constraints(size_t column_index) {
+  for (CheckDefinition& check : definition_.checks)
+    check.is_pending |= check.is_valid && uses_column(check.condition, column_index);
+  for (ForeignKey& key : definition_.foreign_keys)
+    key.is_pending |= key.is_valid && std::ranges::count(key.columns, column_index) > 0;
 }
 
 void DefinitionEditor::drop_not_null(size_t column_index) {
@@ -313,6 +331,7 @@ void DefinitionEditor::add_sequence(size_t column_index, NodeList options) {
   }
   name.name = choose_relation_name(name.name, column.name, "seq", false);
   change_.sequences.push_back(make_sequence(name, column.get_type().id, options, environment_.seed));
+  change_.adds_relation = true;
   column.owned_sequences.insert(column.owned_sequences.begin(), name.name);
   column.default_value = make_nextval_expression(change_.sequences.back());
 }

@@ -162,7 +162,7 @@ void DefinitionEditor::add_key(const DeclaredKey& key) {
   }
   for (const size_t column_index : key.columns)
     check_indexable_type(definition_.columns[column_index].get_type().id);
-  change_.needs_rewrite = true;
+  change_.needs_rewrite = change_.adds_relation = true;
   check_key_column_count(key.columns.size());
   definition_.key_name = choose_relation_name(key.name, "", "pkey", true);
   definition_.key_columns = key.columns;
@@ -210,9 +210,9 @@ void DefinitionEditor::add_foreign_key(const DeclaredConstraint& constraint) {
   const bool is_new_table = old_columns_.columns.empty();
   const bool names_new_table = is_new_table && parent_name.name == own_name.name &&
                                environment_.catalog->qualify_new_name(parent_name) == own_name;
-  const TableDefinition other =
-      names_new_table ? TableDefinition() : environment_.catalog->get_table(parent_name).definition;
-  const TableDefinition& parent = names_new_table || other.name == definition_.name ? definition_ : other;
+  const TableRecord other = names_new_table ? TableRecord() : environment_.catalog->get_table(parent_name);
+  const bool is_own_table = names_new_table || other.definition.name == definition_.name;
+  const TableDefinition& parent = is_own_table ? definition_ : other.definition;
   if (parent.partition) throw_unsupported("a foreign key that references a partition instead of its parent");
   key.parent_table = parent.name;
   key.parent_columns =
@@ -227,6 +227,9 @@ void DefinitionEditor::add_foreign_key(const DeclaredConstraint& constraint) {
                 "there is no unique constraint matching given keys for referenced table \"{}\"",
                 parent_name.name);
   }
+  if (!is_own_table && other.pending_change &&
+      !has_unique_key(other.pending_change->definition, key.parent_columns))
+    throw_pending_change(parent.name);
   if (size_t number = 0; key.name.empty()) {
     key.name = choose_default_name(own_name.name, join_column_names(list_column_names(key.columns)), "fkey",
                                    number, [this](std::string_view name) { return has_constraint(name); });
@@ -312,7 +315,7 @@ void DefinitionEditor::add_index(IndexDefinition index, std::vector<std::string>
   std::ranges::copy(list_column_names(index.included_columns), std::back_inserter(column_names));
   index.name = choose_relation_name(index.name, join_column_names(std::move(column_names)),
                                     index.is_constraint ? "key" : "idx", index.is_constraint);
-  index.is_pending = true;
+  index.is_pending = change_.adds_relation = true;
   definition_.indexes.push_back(std::move(index));
 }
 

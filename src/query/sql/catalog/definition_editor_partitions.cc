@@ -366,7 +366,7 @@ void DefinitionEditor::follow_parent_change(const TableDefinition& old_parent, c
 void DefinitionEditor::follow_column_changes(const TableDefinition& old_parent, const TableChange& change) {
   const bool needs_rewrite = rewrites_columns(old_parent, change);
   for (size_t old_index = old_parent.columns.size(); old_index-- > 0;) {
-    if (std::ranges::count(change.sources, old_index, &TableChange::ColumnSource::old_index) > 0) continue;
+    if (change.find_new_index(old_index)) continue;
     if (const std::optional<size_t> index = get_columns().find_column(old_parent.columns[old_index].name))
       drop_column(*index);
   }
@@ -402,16 +402,13 @@ void DefinitionEditor::follow_column_changes(const TableDefinition& old_parent, 
 void DefinitionEditor::follow_type_change(size_t column_index, const ColumnDefinition& parent_column,
                                           bool converts_values) {
   ColumnDefinition& column = definition_.columns[column_index];
+  const ColumnDefinition old_column = column;
   column.type_oid = parent_column.type_oid;
   column.type_modifier = parent_column.type_modifier;
   column.user_type = parent_column.user_type;
   columns_.reset();
-  rebind_expressions(column_index);
-  if (!converts_values) return;
-  for (CheckDefinition& check : definition_.checks)
-    check.is_pending |= check.is_valid && uses_column(check.condition, column_index);
-  for (ForeignKey& key : definition_.foreign_keys)
-    key.is_pending |= key.is_valid && std::ranges::count(key.columns, column_index) > 0;
+  rebind_expressions(column_index, old_column);
+  if (converts_values) revalidate_constraints(column_index);
 }
 
 // An index keeps its tree when it is renamed, and a new one has none.

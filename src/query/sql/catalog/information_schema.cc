@@ -106,7 +106,7 @@ void describe_identity(SystemRowWriter& writer, const SystemTable& table, size_t
   const std::vector<std::string>& names = table.column_descriptions[index].owned_sequences;
   if (identity == Identity::kNone || names.empty()) return;
   const NamedObject* object =
-      writer.execution.schema.find_named_object(get_sequence_oid({table.schema, names[0]}));
+      writer.execution.schema.find_named_object({ObjectKind::kSequence, {table.schema, names[0]}});
   if (object == nullptr) return;
   const auto sequence = decode_record<SequenceDefinition>(object->definition);
   writer.set_cells({{"is_identity", "YES"},
@@ -123,7 +123,6 @@ void add_column_row(SystemRowWriter& writer, const Table& table, size_t index) {
   add_table_row(writer, table);
   writer.set_cells({{"column_name", column.name},
                     {"ordinal_position", index + 1},
-                    {"column_default", format_default(column, writer.execution.context.time_zone)},
                     {"is_nullable", column.is_not_null ? "NO" : "YES"},
                     {"data_type", is_array_type(column.type.id) ? "ARRAY" : get_type_name(column.type.id)},
                     {"udt_catalog", get_database_name(writer)},
@@ -148,6 +147,8 @@ void add_columns(SystemRowWriter& writer) {
       const ColumnDescription& description = table.column_descriptions[index];
       describe_user_type(writer, description.type_oid);
       describe_identity(writer, table, index);
+      writer.set_cells(
+          {{"column_default", format_default(table, index, writer.execution.context.time_zone)}});
       if (column.generation)
         writer.set_cells(
             {{"is_generated", "ALWAYS"}, {"generation_expression", "(" + description.generation_text + ")"}});

@@ -1,14 +1,13 @@
 #include "query/sql/catalog/name_qualifier.h"
 
-#include <absl/strings/str_replace.h>
-
 #include <map>
 #include <set>
 
 #include "query/sql/binder/stored_expression.h"
 #include "query/sql/catalog/system_schema.h"
 #include "query/sql/functions/sequence_functions.h"
-#include "query/sql/parser/scanner.h"
+#include "query/sql/parser/name_replacer.h"
+#include "query/sql/routine/function_record.h"
 #include "query/sql/types/array.h"
 #include "query/sql/types/name.h"
 #include "query/sql/types/text.h"
@@ -17,76 +16,25 @@
 namespace redoguard::sql {
 namespace {
 
-// Replaces the possibly qualified names, or the literals, that start at the locations of parse nodes.
-class NameReplacer {
- public:
-  explicit NameReplacer(std::string_view text) : text_(text), tokens_(scan_tokens(text)) {}
-
-  void replace_name(int32_t location, std::string replacement) {
-    if (location >= 0) replacements_[location] = std::move(replacement);
-  }
-
-  [[nodiscard]] std::string build_text() const {
-    std::string result;
-    const char* copied_end = text_.data();
-    for (size_t index = 0; index < tokens_.size(); ++index) {
-      const auto found = replacements_.find(tokens_[index].text.data() - text_.data());
-      if (found == replacements_.end()) continue;
-      result.append(copied_end, tokens_[index].text.data()).append(found->second);
-      while (index + 2 < tokens_.size() && tokens_[index + 1].is_symbol('.')) index += 2;
-      copied_end = tokens_[index].text.data() + tokens_[index].text.size();
-    }
-    return result.append(copied_end, text_.data() + text_.size());
-  }
-
- private:
-  std::string_view text_;
-  std::vector<Token> tokens_;
-  std::map<ptrdiff_t, std::string> replacements_;
-};
-
-constexpr std::string_view kExpressionQueryPrefix = "SELECT ";
-
-std::string quote_string_constant(const std::string& text) {
-  return "'" + absl::StrReplaceAll(text, {{"'", "''"}}) + "'";
-}
-
 // The actual name of the object that the text calls `written_name`, or nullptr.
 using ObjectFinder = absl::FunctionRef<const QualifiedName*(ObjectKind, const QualifiedName& written_name)>;
 
 void replace_object_name(const Node& node, ObjectFinder find_object, const SearchPath& path,
                          NameReplacer& replacer) {
-  const auto replace_name = [&](ObjectKind kind, NodeList names, int32_t location) {
-    if (names.size() > 2) return;
-    if (const QualifiedName* name = find_object(kind, get_qualified_name(names)))
-      replacer.replace_name(location, format_visible_name(*name, path));
-  };
-  if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
-    const PgQuery__TypeName& type = *node.type_cast->type_name;
-    replace_name(ObjectKind::kEnum, {type.names, type.n_names}, type.location);
-  }
-  if (node.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) return;
-  const PgQuery__FuncCall& call = *node.func_call;
-  replace_name(ObjectKind::kFunction, {call.funcname, call.n_funcname}, call.location);
-  if (call.n_args == 0 || !takes_sequence_name(get_string(*call.funcname[call.n_funcname - 1]))) return;
-  const Node* literal = call.args[0];
-  while (literal->node_case == PG_QUERY__NODE__NODE_TYPE_CAST) literal = literal->type_cast->arg;
-  if (literal->node_case != PG_QUERY__NODE__NODE_A_CONST ||
-      literal->a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL)
-    return;
-  if (const QualifiedName* name =
-          find_object(ObjectKind::kSequence, parse_qualified_name(literal->a_const->sval->sval))) {
-    replacer.replace_name(literal->a_const->location,
-                          quote_string_constant(format_visible_name(*name, path)));
-  }
+  visit_object_names(node, [&](ObjectKind kind, const QualifiedName& written_name, int32_t location) {
+    const QualifiedName* name = find_object(kind, written_name);
+    if (name == nullptr) return;
+    const std::string text = format_visible_name(*name, path);
+    replacer.replace_name(location, kind == ObjectKind::kSequence ? quote_string_constant(text) : text);
+  });
 }
 
 // Enums and domains share their names.
 bool is_same_kind(ObjectKind left, ObjectKind right) { return get_kind_name(left) == get_kind_name(right); }
 
-// The references of `query` that an item of WITH satisfies.
-std::set<const Node*> list_with_references(const Node& query) {
-  std::set<const Node*> references;
+// Adds the references in `select` that one of its own items of WITH satisfies. An operand of a set operation
+// is no Node, so visit_nodes does not report it.
+void add_with_references(const PgQuery__SelectStmt& select, std::set<const Node*>& references) {
   const auto visit_references = [](const ProtobufCMessage& message, std::string_view name, auto visit) {
     visit_nodes(message, [&](const Node& node) {
       if (node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR && *node.range_var->schemaname == '\0' &&
@@ -94,20 +42,27 @@ std::set<const Node*> list_with_references(const Node& query) {
         visit(&node);
     });
   };
-  visit_nodes(query.base, [&](const Node& node) {
-    if (node.node_case != PG_QUERY__NODE__NODE_SELECT_STMT || node.select_stmt->with_clause == nullptr)
-      return;
-    const PgQuery__WithClause& clause = *node.select_stmt->with_clause;
-    for (size_t index = 0; index < clause.n_ctes; ++index) {
-      const std::string_view name = clause.ctes[index]->common_table_expr->ctename;
-      std::set<const Node*> visible;
-      visit_references(node.base, name, [&](const Node* found) { visible.insert(found); });
-      for (size_t earlier = 0; clause.recursive == 0 && earlier <= index; ++earlier)
-        visit_references(clause.ctes[earlier]->base, name, [&](const Node* found) { visible.erase(found); });
-      references.merge(visible);
-    }
-  });
-  return references;
+  for (const PgQuery__SelectStmt* operand : {select.larg, select.rarg}) {
+    if (operand != nullptr) add_with_references(*operand, references);
+  }
+  if (select.with_clause == nullptr) return;
+  const PgQuery__WithClause& clause = *select.with_clause;
+  for (size_t index = 0; index < clause.n_ctes; ++index) {
+    const std::string_view name = clause.ctes[index]->common_table_expr->ctename;
+    std::set<const Node*> visible;
+    visit_references(select.base, name, [&](const Node* found) { visible.insert(found); });
+    for (size_t earlier = 0; clause.recursive == 0 && earlier <= index; ++earlier)
+      visit_references(clause.ctes[earlier]->base, name, [&](const Node* found) { visible.erase(found); });
+    references.merge(visible);
+  }
+}
+
+// Replaces the syntax that takes only the name of a table, for a subquery at `location`.
+void remove_table_keywords(int32_t location, NameReplacer& replacer) {
+  if (const std::optional<int32_t> keyword_location = replacer.find_preceding_keyword(location, "only"))
+    replacer.replace_name(location = *keyword_location, "");
+  if (const std::optional<int32_t> keyword_location = replacer.find_preceding_keyword(location, "table"))
+    replacer.replace_name(*keyword_location, "SELECT * FROM");
 }
 
 // Returns the alias of a subquery that replaces `relation`. An alias has no schema, so it also replaces the
@@ -169,6 +124,37 @@ size_t count_replaceable_literals(StoredExpression expression, const Table& tabl
 }
 
 }  // namespace
+
+void visit_object_names(const Node& node, ObjectNameVisitor visit_name) {
+  const auto visit_list = [&](ObjectKind kind, NodeList names, int32_t location) {
+    if (names.size() == 1 || (names.size() == 2 && get_string(*names[0]) != "pg_catalog"))
+      visit_name(kind, get_qualified_name(names), location);
+  };
+  if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
+    const PgQuery__TypeName& type = *node.type_cast->type_name;
+    visit_list(ObjectKind::kEnum, {type.names, type.n_names}, type.location);
+  }
+  if (node.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) return;
+  const PgQuery__FuncCall& call = *node.func_call;
+  if (may_be_stored_function(call))
+    return visit_list(ObjectKind::kFunction, {call.funcname, call.n_funcname}, call.location);
+  if (call.n_args == 0 || !takes_sequence_name(get_string(*call.funcname[call.n_funcname - 1]))) return;
+  const Node* literal = call.args[0];
+  while (literal->node_case == PG_QUERY__NODE__NODE_TYPE_CAST) literal = literal->type_cast->arg;
+  if (literal->node_case == PG_QUERY__NODE__NODE_A_CONST &&
+      literal->a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL)
+    visit_name(ObjectKind::kSequence, parse_qualified_name(literal->a_const->sval->sval),
+               literal->a_const->location);
+}
+
+std::set<const Node*> list_with_references(const Node& query) {
+  std::set<const Node*> references;
+  visit_nodes(query.base, [&references](const Node& node) {
+    if (node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT)
+      add_with_references(*node.select_stmt, references);
+  });
+  return references;
+}
 
 void add_literal_offsets(StoredExpression& expression, const Table& table, ExpressionUse use) {
   LiteralTexts replacements;
@@ -300,6 +286,7 @@ std::string qualify_view_query(const ViewRecord& view, const SearchPath& path,
     if (columns.size() > reference->column_count &&
         std::any_of(columns.begin() + reference->column_count, columns.end(), is_affected_by)) {
       columns.resize(reference->column_count);
+      remove_table_keywords(relation.location, replacer);
       std::ranges::transform(columns, columns.begin(), format_identifier);
       text =
           fmt::format("(SELECT {} FROM {}) {}", fmt::join(columns, ", "), text,

@@ -9,6 +9,14 @@
 
 namespace redoguard::sql {
 
+// The location is that of the name, or for a sequence that of its string constant.
+using ObjectNameVisitor =
+    absl::FunctionRef<void(ObjectKind kind, const QualifiedName& name, int32_t location)>;
+// Reports the type, stored function or sequence that `node` itself can name.
+void visit_object_names(const Node& node, ObjectNameVisitor visit_name);
+// The references of `query` that an item of WITH satisfies.
+[[nodiscard]] std::set<const Node*> list_with_references(const Node& query);
+
 // The rewritten expression can still be bound without the catalog.
 void qualify_expression(StoredExpression& expression, const SearchPath& path);
 // Writes each timestamptz literal with an offset.

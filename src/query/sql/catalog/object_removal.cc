@@ -130,18 +130,32 @@ class ObjectRemoval {
   }
 
   void remove_dependent_parts(const std::string& table_name) {
-    std::optional<TableRecord> record = find_table_record(store_, table_name);
+    const std::optional<TableRecord> record = find_table_record(store_, table_name);
     if (!record) return;
-    TableDefinition definition = record->definition;
-    if (record->pending_change) definition = record->pending_change->definition;
+    for (const TableDefinition* stored : list_definitions(*record)) {
+      TableDefinition definition = *stored;
+      const std::vector<std::string> dropped_columns = erase_dependent_parts(*record, definition);
+      if (!dropped_columns.empty()) {
+        apply_table_change(statement_, *record, drop_columns(definition, dropped_columns));
+      } else if (encode_table_record({.definition = definition}) !=
+                 encode_table_record({.definition = *stored})) {
+        edit_table(store_, *record, [&](TableDefinition& edited) { edited = definition; });
+      }
+    }
+  }
+
+  // `definition` is a copy of one that `record` has. Returns the columns that must be dropped too.
+  std::vector<std::string> erase_dependent_parts(const TableRecord& record,
+                                                 TableDefinition& definition) const {
     const auto depends = [&](const CatalogObject& object) {
-      if (is_dropped(object.name)) require_cascade("table", table_name, object.name);
-      return is_dropped(object.name);
+      if (!is_dropped(object.name)) return false;
+      check_no_pending_change(record);
+      require_cascade("table", definition.name, object.name);
+      return true;
     };
     const auto has_dependency = [&](const StoredExpression& stored) {
       return std::ranges::any_of(stored.used_objects, depends, &UsedObject::object);
     };
-    const Bytes old_encoding = encode_table_record({.definition = definition});
     std::vector<std::string> dropped_columns;
     for (ColumnDefinition& column : definition.columns) {
       if ((column.user_type && depends(*column.user_type)) || has_dependency(column.generation))
@@ -168,10 +182,7 @@ class ObjectRemoval {
     std::erase_if(definition.foreign_keys, [&](const ForeignKey& key) {
       return depends({{ObjectKind::kTable, {"", key.parent_table}}});
     });
-    if (dropped_columns.empty() && encode_table_record({.definition = definition}) == old_encoding) return;
-    if (dropped_columns.empty())
-      return edit_table(store_, *record, [&](TableDefinition& stored) { stored = std::move(definition); });
-    apply_table_change(statement_, *record, drop_columns(definition, dropped_columns));
+    return dropped_columns;
   }
 
   // As in PostgreSQL, a foreign key to a partitioned table depends on each partition.
@@ -182,6 +193,7 @@ class ObjectRemoval {
     for (const std::string& name : parent->definition.referencing_tables) {
       const std::optional<TableRecord> child = find_table_record(store_, name);
       if (!child || is_dropped(child->definition.get_object_name())) continue;
+      check_no_pending_change(*child);
       require_cascade("a foreign key of table", name, partition.get_object_name());
       edit_table(store_, *child, [&](TableDefinition& definition) {
         std::erase_if(definition.foreign_keys,

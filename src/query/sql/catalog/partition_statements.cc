@@ -118,14 +118,10 @@ void check_no_referencing_row(SchemaStatement& statement, const TableDefinition&
   for (const std::string& name : list_referencing_tables(statement.store, partition)) {
     const std::optional<TableRecord> child = find_table_record(statement.store, name);
     if (!child) continue;
-    const TableDefinition& definition =
-        child->pending_change ? child->pending_change->definition : child->definition;
+    check_no_pending_change(*child);
+    const TableDefinition& definition = child->definition;
     for (const ForeignKey& key : definition.foreign_keys) {
       if (key.parent_table != link.parent_table) continue;
-      if (child->pending_change) {
-        throw_error(sqlstate::kLockNotAvailable, "another statement is changing relation \"{}\"",
-                    definition.get_local_name());
-      }
       if (!has_referencing_row(statement, *child, key, link)) continue;
       throw SqlError(
           sqlstate::kForeignKeyViolation,
@@ -142,6 +138,9 @@ void attach_table(SchemaStatement& statement, const TableDefinition& parent, con
     throw_error(sqlstate::kWrongObjectType, "\"{}\" is already a partition", table.get_local_name());
   if (table.name == parent.name) throw_error(sqlstate::kDuplicateTable, "circular inheritance not allowed");
   if (table.partition_key) throw_unsupported("a partitioned table as a partition");
+  for (const std::string& name : table.referencing_tables) {
+    if (const auto child = find_table_record(statement.store, name)) check_no_pending_change(*child);
+  }
   if (!table.referencing_tables.empty())
     throw_unsupported("ATTACH PARTITION of a table that a foreign key references");
   if (!table.triggers.empty()) throw_unsupported("ATTACH PARTITION of a table with a trigger");
@@ -275,10 +274,7 @@ void restrict_change_to_parent(const TableDefinition& current, TableChange& chan
     throw_error(sqlstate::kWrongObjectType, "cannot use ONLY for foreign key on partitioned table \"{}\"",
                 current.get_local_name());
   }
-  const auto describe_column = [](const ColumnDefinition& column) {
-    return std::pair(column.name, column.get_type());
-  };
-  if (!std::ranges::equal(current.columns, definition.columns, {}, describe_column, describe_column) ||
+  if (!change.keeps_columns(current) || definition.columns.size() != current.columns.size() ||
       !std::ranges::equal(current.checks, definition.checks, {}, &CheckDefinition::name,
                           &CheckDefinition::name)) {
     throw_error(sqlstate::kInvalidTableDefinition,
@@ -405,8 +401,9 @@ void change_partitions(SchemaStatement& statement, const TableDefinition& old_pa
     if (!record || !record->definition.partition ||
         record->definition.columns.size() != old_parent.columns.size())
       continue;
-    apply_table_change(statement, *record,
-                       follow_parent_change(record->definition, old_parent, change, statement));
+    TableChange partition_change = follow_parent_change(record->definition, old_parent, change, statement);
+    partition_change.cascades = change.cascades;
+    apply_table_change(statement, *record, std::move(partition_change));
   }
 }
 

@@ -135,9 +135,14 @@ void add_type(SystemRowWriter& writer, TypeId type) {
 
 // Adds a row like that of `type`, and one for its array type.
 void add_user_type(SystemRowWriter& writer, const NamedObject& object, TypeId type) {
-  const int64_t namespace_oid = get_namespace_oid(object.name.name.schema);
+  const int64_t namespace_oid = writer.execution.schema.get_namespace_oid(object.name.name.schema);
+  const int64_t owner_oid =
+      writer.is_column_used("typowner")
+          ? describe_access(writer.execution, {SecurableKind::kType, object.name.name}).owner_oid
+          : kOwnerOid;
   add_type(writer, get_array_type(get_element_type(type)));
-  writer.set_cells({{"oid", object.oid + 1},
+  writer.set_cells({{"typowner", owner_oid},
+                    {"oid", object.oid + 1},
                     {"typname", '_' + object.name.name.name},
                     {"typnamespace", namespace_oid},
                     {"typelem", object.oid}});
@@ -145,6 +150,7 @@ void add_user_type(SystemRowWriter& writer, const NamedObject& object, TypeId ty
   writer.set_cells({{"oid", object.oid},
                     {"typname", object.name.name.name},
                     {"typnamespace", namespace_oid},
+                    {"typowner", owner_oid},
                     {"typarray", object.oid + 1},
                     {"typispreferred", false}});
 }
@@ -219,7 +225,7 @@ void add_classes(SystemRowWriter& writer) {
                                    int64_t method_oid, size_t column_count) {
     writer.add_row({{"oid", oid},
                     {"relname", name.name},
-                    {"relnamespace", get_namespace_oid(name.schema)},
+                    {"relnamespace", writer.execution.schema.get_namespace_oid(name.schema)},
                     {"relowner", kOwnerOid},
                     {"relam", method_oid},
                     {"relfilenode", oid},
@@ -248,6 +254,8 @@ void add_classes(SystemRowWriter& writer) {
     for (const SystemIndex& index : table.all_indexes) {
       add_class(index.oid, {table.schema, index.name}, "i", kBtreeMethodOid,
                 index.columns.size() + index.included_columns.size());
+      if (writer.is_column_used("relowner"))
+        writer.set_cells({{"relowner", describe_access(writer.execution, make_securable(table)).owner_oid}});
       set_class_partition_cells(writer, table, &index);
     }
   }
@@ -268,25 +276,30 @@ void add_attributes(SystemRowWriter& writer) {
                     {"attstorage", properties.storage},
                     {"attcollation", properties.collation_oid}});
   };
+  const auto set_column_privileges = [&writer](const Securable& relation, const Column& column) {
+    if (writer.is_column_used("attacl"))
+      writer.set_cells({{"attacl", describe_access(writer.execution, relation, column.name).privileges}});
+  };
   for (const NamedObject& object : writer.execution.schema.get_named_objects()) {
     if (object.name.kind != ObjectKind::kView) continue;
     for (size_t number = 1;
-         const Column& column : list_view_columns(writer.execution.schema, object.name.name))
+         const Column& column : list_view_columns(writer.execution.schema, object.name.name)) {
       add_attribute(object.oid, number++, column);
+      set_column_privileges({SecurableKind::kView, object.name.name}, column);
+    }
   }
   for (const SystemTable& table : writer.execution.schema.get_tables()) {
-    for (size_t number = 1; const Column& column : table.columns) {
-      const int64_t type_oid = table.column_descriptions[number - 1].type_oid;
-      add_attribute(table.oid, number++, column);
+    for (size_t index = 0; index < table.columns.size(); ++index) {
+      const Column& column = table.columns[index];
+      const int64_t type_oid = table.column_descriptions[index].type_oid;
+      add_attribute(table.oid, index + 1, column);
       if (type_oid >= kFirstUserOid) writer.set_cells({{"atttypid", type_oid}, {"atttypmod", -1}});
       if (table.partition) writer.set_cells({{"attislocal", false}, {"attinhcount", 1}});
-      if (writer.is_column_used("attacl"))
-        writer.set_cells(
-            {{"attacl", describe_access(writer.execution, make_securable(table), column.name).privileges}});
+      set_column_privileges(make_securable(table), column);
       if (column.identity != Identity::kNone)
         writer.set_cells({{"attidentity", column.identity == Identity::kAlways ? "a" : "d"}});
       writer.set_cells({{"attnotnull", column.is_not_null},
-                        {"atthasdef", column.generation || format_default(column, {})},
+                        {"atthasdef", column.generation || format_default(table, index, {})},
                         {"attgenerated", column.generation ? "s" : ""},
                         {"attndims", is_array_type(column.type.id) ? 1 : 0}});
       if (column.initial_value.empty() || column.get_initial_value().is_null()) continue;
@@ -311,9 +324,8 @@ void add_defaults(SystemRowWriter& writer) {
   for (const SystemTable& table : writer.execution.schema.get_tables()) {
     for (size_t index = 0; index < table.columns.size(); ++index) {
       const std::optional<std::string> text =
-          table.columns[index].generation
-              ? "(" + table.column_descriptions[index].generation_text + ")"
-              : format_default(table.columns[index], writer.execution.context.time_zone);
+          table.columns[index].generation ? "(" + table.column_descriptions[index].generation_text + ")"
+                                          : format_default(table, index, writer.execution.context.time_zone);
       if (!text) continue;
       const int64_t oid = table.column_descriptions[index].default_oid;
       writer.add_row({{"oid", oid}, {"adrelid", table.oid}, {"adnum", index + 1}, {"adbin", text}});
@@ -382,7 +394,7 @@ void add_constraints(SystemRowWriter& writer) {
     for (const SystemConstraint& constraint : table.constraints) {
       writer.add_row({{"oid", constraint.oid},
                       {"conname", constraint.name},
-                      {"connamespace", get_namespace_oid(table.schema)},
+                      {"connamespace", writer.execution.schema.get_namespace_oid(table.schema)},
                       {"conrelid", table.oid},
                       {"confupdtype", " "},
                       {"confdeltype", " "},

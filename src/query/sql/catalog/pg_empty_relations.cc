@@ -33,9 +33,6 @@ constexpr auto kEmptyRelations = std::to_array<SystemRelation>({
      "oid:oid oprname:name oprnamespace:oid oprowner:oid oprkind:char oprcanmerge:bool oprcanhash:bool "
      "oprleft:oid oprright:oid oprresult:oid oprcom:oid oprnegate:oid oprcode:oid oprrest:oid oprjoin:oid"},
     {"pg_opfamily", "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid"},
-    {"pg_rewrite",
-     "oid:oid rulename:name ev_class:oid ev_type:char ev_enabled:char is_instead:bool ev_qual:text "
-     "ev_action:text"},
     {"pg_seclabels",
      "objoid:oid classoid:oid objsubid:int4 objtype:text objnamespace:oid objname:text provider:text "
      "label:text"},

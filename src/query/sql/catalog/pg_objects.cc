@@ -7,6 +7,7 @@
 #include "query/sql/catalog/pg_routines.h"
 #include "query/sql/catalog/pg_triggers.h"
 #include "query/sql/catalog/sequence_state.h"
+#include "query/sql/parser/name_replacer.h"
 #include "query/sql/planner/plan.h"
 #include "query/sql/types/record_codec.h"
 #include "query/sql/types/text.h"
@@ -37,7 +38,7 @@ std::vector<ObjectAddress> list_addresses(SystemSchema& schema, const ObjectName
   if (object == nullptr) return addresses;
   if (name.kind == ObjectKind::kFunction) {
     for (const FunctionRecord& record : decode_overloads(*object))
-      addresses.push_back({"pg_proc", get_function_oid(name.name, record)});
+      addresses.push_back({"pg_proc", schema.get_function_oid(name.name, record)});
   }
   if (name.kind == ObjectKind::kSchema) addresses.push_back({"pg_namespace", object->oid});
   if (name.kind == ObjectKind::kExtension) addresses.push_back({"pg_extension", object->oid});
@@ -64,8 +65,10 @@ void add_column_dependencies(SystemRowWriter& writer, const SystemTable& table, 
   const ObjectAddress column{"pg_class", table.oid, index + 1};
   const bool is_identity = table.columns[index].identity != Identity::kNone;
   for (const std::string& name : description.owned_sequences)
-    add_dependency(writer, {"pg_class", get_sequence_oid({table.schema, name})}, column,
-                   is_identity ? "i" : "a");
+    add_dependency(
+        writer,
+        {"pg_class", writer.execution.schema.get_object_oid({ObjectKind::kSequence, {table.schema, name}})},
+        column, is_identity ? "i" : "a");
   if (description.type_oid >= kFirstUserOid)
     add_dependency(writer, column, {"pg_type", description.type_oid}, "n");
   if (is_identity) return;
@@ -77,9 +80,10 @@ void add_column_dependencies(SystemRowWriter& writer, const SystemTable& table, 
 
 // Without the one on its table, a parallel pg_restore can create the trigger before it has loaded the rows.
 void add_trigger_dependencies(SystemRowWriter& writer, const SystemTable& table, const Trigger& trigger) {
-  const ObjectAddress address{"pg_trigger", get_trigger_oid(table, trigger)};
+  const ObjectAddress address{"pg_trigger", table.get_trigger_oid(trigger)};
   add_dependency(writer, address, {"pg_class", table.oid}, "a");
-  add_dependency(writer, address, {"pg_proc", get_function_oid(trigger.function, {})}, "n");
+  add_dependency(writer, address, {"pg_proc", writer.execution.schema.get_function_oid(trigger.function, {})},
+                 "n");
   for (const UsedObject& used : trigger.condition.used_objects) {
     for (const ObjectAddress& referenced : list_addresses(writer.execution.schema, used.object.name))
       add_dependency(writer, address, referenced, "n");
@@ -108,12 +112,35 @@ void add_table_dependencies(SystemRowWriter& writer, const SystemTable& table) {
   }
 }
 
-// A view itself has those that PostgreSQL gives to its rule.
+// With this one, pg_dump first creates a placeholder, and replaces it by the view after the primary key.
+void add_rule_dependencies(SystemRowWriter& writer, const NamedObject& view) {
+  SystemSchema& schema = writer.execution.schema;
+  const ObjectAddress rule{"pg_rewrite", view.oid};
+  add_dependency(writer, rule, {"pg_class", view.oid}, "i");
+  for (const QualifiedName& name : list_grouped_tables(schema.get_store(), view)) {
+    const SystemTable* table = schema.find_table(name.get_key());
+    if (table == nullptr) continue;  // A page is missing.
+    for (const SystemConstraint& constraint : table->constraints) {
+      if (constraint.index != nullptr && constraint.index->is_primary)
+        add_dependency(writer, rule, {"pg_constraint", constraint.oid}, "n");
+    }
+  }
+}
+
+void add_view_rules(SystemRowWriter& writer) {
+  for (const NamedObject& object : writer.execution.schema.get_named_objects()) {
+    if (object.name.kind == ObjectKind::kView)
+      writer.add_row({{"oid", object.oid}, {"ev_class", object.oid}});
+  }
+}
+
+// A view itself has those that PostgreSQL gives to its rule, apart from the above.
 void add_dependencies(SystemRowWriter& writer) {
   SystemSchema& schema = writer.execution.schema;
   for (const SystemTable& table : schema.get_tables()) add_table_dependencies(writer, table);
   for (const NamedObject& object : schema.get_named_objects()) {
     if (object.name.kind != ObjectKind::kView && object.name.kind != ObjectKind::kFunction) continue;
+    if (object.name.kind == ObjectKind::kView) add_rule_dependencies(writer, object);
     for (const ObjectAddress& address : list_addresses(schema, object.name)) {
       for (const ObjectName& dependency : object.dependencies) {
         for (const ObjectAddress& referenced : list_addresses(schema, dependency))
@@ -184,10 +211,14 @@ SequenceState read_sequence_state(SystemSchema& schema, const SequenceDefinition
 
 void add_sequence_states(SystemRowWriter& writer) {
   for (const NamedObject& object : writer.execution.schema.get_named_objects()) {
-    if (object.name.kind != ObjectKind::kSequence) continue;
+    if (object.name.kind != ObjectKind::kSequence ||
+        !has_privilege(writer.execution, {SecurableKind::kSequence, object.name.name}, privilege::kSelect))
+      continue;
     const SequenceState state =
         read_sequence_state(writer.execution.schema, decode_record<SequenceDefinition>(object.definition));
-    writer.add_row({{"sequence_oid", object.oid}, {"last_value", state.value}, {"is_called", state.is_used}});
+    writer.add_row({{"sequence_key", object.name.name.get_key()},
+                    {"last_value", state.value},
+                    {"is_called", state.is_used}});
   }
 }
 
@@ -208,7 +239,10 @@ void add_sequence_summaries(SystemRowWriter& writer) {
          {"cycle", sequence.is_cyclic},
          {"cache_size", sequence.cache_size}});
     // A transaction that reads the state conflicts with every reservation.
-    if (!writer.is_column_used("last_value")) continue;
+    if (!writer.is_column_used("last_value") ||
+        !has_privilege(writer.execution, {SecurableKind::kSequence, object.name.name},
+                       privilege::kSelect | privilege::kUsage))
+      continue;
     if (const SequenceState state = read_sequence_state(writer.execution.schema, sequence); state.is_used)
       writer.set_cells({{"last_value", state.value}});
   }
@@ -228,7 +262,7 @@ void visit_domain_checks(SystemSchema& schema,
     if (object.name.kind != ObjectKind::kDomain) continue;
     const auto domain = decode_record<DomainDefinition>(object.definition);
     for (const CheckDefinition& check : domain.checks)
-      visit(object, check, derive_oid(fmt::format("{} check {}", object.oid, check.name)));
+      visit(object, check, schema.get_domain_check_oid(object.oid, check.name));
   }
 }
 
@@ -288,7 +322,12 @@ constexpr auto kObjectRelations = std::to_array<SystemRelation>({
     {"pg_description", "*objoid:oid *classoid:oid *objsubid:int4 description:text", add_comments, true},
     {"pg_init_privs", "*objoid:oid *classoid:oid *objsubid:int4=0 privtype:char=i initprivs:_text",
      add_initial_privileges, true},
-    {"pg_sequence_state", "sequence_oid:int8 last_value:int8 is_called:bool", add_sequence_states, true},
+    {"pg_rewrite",
+     "oid:oid rulename:name=_RETURN ev_class:oid ev_type:char=1 ev_enabled:char=O is_instead:bool=t "
+     "ev_qual:text "
+     "ev_action:text",
+     add_view_rules, true},
+    {"pg_sequence_state", "sequence_key:text last_value:int8 is_called:bool", add_sequence_states, true},
     {"pg_sequences",
      "schemaname:name sequencename:name sequenceowner:name data_type:regtype start_value:int8 min_value:int8 "
      "max_value:int8 increment_by:int8 cycle:bool cache_size:int8 last_value:int8",
@@ -332,23 +371,23 @@ std::string format_view_query(SystemExecution& execution, const NamedObject& vie
 
 std::string make_sequence_query(const QualifiedName& sequence) {
   return fmt::format(
-      "SELECT last_value, 0::bigint, is_called FROM pg_catalog.pg_sequence_state WHERE sequence_oid = {}",
-      get_sequence_oid(sequence));
+      "SELECT last_value, 0::bigint, is_called FROM pg_catalog.pg_sequence_state WHERE sequence_key = {}",
+      quote_string_constant(sequence.get_key()));
 }
 
 void add_domain_constraints(SystemRowWriter& writer) {
-  visit_domain_checks(writer.execution.schema,
-                      [&writer](const NamedObject& domain, const CheckDefinition& check, int64_t oid) {
-                        writer.add_row({{"oid", oid},
-                                        {"conname", check.name},
-                                        {"connamespace", get_namespace_oid(domain.name.name.schema)},
-                                        {"contype", "c"},
-                                        {"contypid", domain.oid},
-                                        {"confupdtype", " "},
-                                        {"confdeltype", " "},
-                                        {"confmatchtype", " "},
-                                        {"conbin", "(" + check.condition.text + ")"}});
-                      });
+  visit_domain_checks(writer.execution.schema, [&writer](const NamedObject& domain,
+                                                         const CheckDefinition& check, int64_t oid) {
+    writer.add_row({{"oid", oid},
+                    {"conname", check.name},
+                    {"connamespace", writer.execution.schema.get_namespace_oid(domain.name.name.schema)},
+                    {"contype", "c"},
+                    {"contypid", domain.oid},
+                    {"confupdtype", " "},
+                    {"confdeltype", " "},
+                    {"confmatchtype", " "},
+                    {"conbin", "(" + check.condition.text + ")"}});
+  });
 }
 
 std::optional<std::string> format_domain_constraint(SystemSchema& schema, int64_t oid) {

@@ -26,7 +26,8 @@ std::optional<Overload> find_overload_by_oid(SystemSchema& schema, int64_t oid) 
     if (object.name.kind != ObjectKind::kFunction) continue;
     add_current_cost(object.definition.size());
     for (FunctionRecord& record : decode_overloads(object)) {
-      if (get_function_oid(object.name.name, record) == oid) return Overload{&object, std::move(record)};
+      if (schema.get_function_oid(object.name.name, record) == oid)
+        return Overload{&object, std::move(record)};
     }
   }
   return std::nullopt;
@@ -169,9 +170,9 @@ void add_stored_functions(SystemRowWriter& writer) {
                                      : get_parameter_type_oid(schema, record.results[0]);
       const AccessCells access =
           describe_access(writer.execution, make_function_securable(object.name.name, record));
-      writer.add_row({{"oid", get_function_oid(object.name.name, record)},
+      writer.add_row({{"oid", schema.get_function_oid(object.name.name, record)},
                       {"proname", object.name.name.name},
-                      {"pronamespace", get_namespace_oid(object.name.name.schema)},
+                      {"pronamespace", writer.execution.schema.get_namespace_oid(object.name.name.schema)},
                       {"proowner", access.owner_oid},
                       {"proacl", access.privileges},
                       {"prosecdef", record.definer_id.has_value()},
@@ -243,13 +244,6 @@ constexpr auto kRoutineFunctions = std::to_array<SystemFunction>({
 });
 
 }  // namespace
-
-int64_t get_function_oid(const QualifiedName& name, const FunctionRecord& record) {
-  std::string signature = "function " + name.get_key();
-  for (const FunctionParameter* input : record.list_inputs())
-    signature += fmt::format(" {}", get_described_type_oid(input->get_type()));
-  return derive_oid(signature);
-}
 
 const NamedObject* find_function_object(SystemSchema& schema, int64_t oid) {
   const std::optional<Overload> overload = find_overload_by_oid(schema, oid);

@@ -8,8 +8,6 @@
 
 namespace redoguard::sql {
 
-// Each overload has its own.
-[[nodiscard]] int64_t get_function_oid(const QualifiedName& name, const FunctionRecord& record);
 // nullptr if no overload has `oid`.
 [[nodiscard]] const NamedObject* find_function_object(SystemSchema& schema, int64_t oid);
 

@@ -16,10 +16,10 @@ void add_trigger_rows(SystemRowWriter& writer) {
       std::string arguments;
       for (const std::string& argument : trigger.arguments) arguments.append(argument).push_back('\0');
       writer.add_row(
-          {{"oid", get_trigger_oid(table, trigger)},
+          {{"oid", table.get_trigger_oid(trigger)},
            {"tgrelid", table.oid},
            {"tgname", trigger.name},
-           {"tgfoid", get_function_oid(trigger.function, {})},
+           {"tgfoid", writer.execution.schema.get_function_oid(trigger.function, {})},
            {"tgtype", trigger.events + (trigger.is_before ? 2 : 0) + (trigger.is_row_level ? 1 : 0)},
            {"tgenabled", trigger.is_enabled ? "O" : "D"},
            {"tgnargs", trigger.arguments.size()},
@@ -63,7 +63,7 @@ Value get_trigger_definition(SystemExecution& execution, std::span<const Value> 
   for (const SystemTable& table : execution.schema.get_tables()) {
     add_current_cost(1 + table.triggers.size() * WorkMeter::kRowCost);
     for (const Trigger& trigger : table.triggers) {
-      if (get_trigger_oid(table, trigger) != arguments[0].get_integer()) continue;
+      if (table.get_trigger_oid(trigger) != arguments[0].get_integer()) continue;
       const bool is_pretty = arguments.size() > 1 && arguments[1].is_true();
       return execution.arena.copy_bytes(
           format_trigger(table, trigger, is_pretty, execution.get_search_path()));
@@ -85,10 +85,6 @@ constexpr auto kTriggerFunctions = std::to_array<SystemFunction>({
 });
 
 }  // namespace
-
-int64_t get_trigger_oid(const Table& table, const Trigger& trigger) {
-  return derive_oid(fmt::format("trigger {}{}{}", table.name, '\0', trigger.name));
-}
 
 std::span<const SystemRelation> get_trigger_relations() { return kTriggerRelations; }
 std::span<const SystemFunction> get_trigger_functions() { return kTriggerFunctions; }

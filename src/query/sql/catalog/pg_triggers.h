@@ -7,8 +7,6 @@
 
 namespace redoguard::sql {
 
-[[nodiscard]] int64_t get_trigger_oid(const Table& table, const Trigger& trigger);
-
 [[nodiscard]] std::span<const SystemRelation> get_trigger_relations();
 [[nodiscard]] std::span<const SystemFunction> get_trigger_functions();
 

@@ -64,8 +64,7 @@ uint64_t run_rename(SchemaStatement& statement, const PgQuery__RenameStmt& node)
   if (!relation) return 0;
   if (relation->kind != ObjectKind::kTable && !renames_relation)
     throw_missing_table(relation->name, relation);
-  if (node.rename_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT)
-    check_no_dependent_objects(statement.store, *relation, "RENAME");
+  if (renames_relation) check_no_dependent_objects(statement.store, *relation, "RENAME");
   if (relation->kind <= ObjectKind::kIndex) return alter_table(statement, *relation);
   rename_object(statement, *statement.find_object(relation->kind, relation->name), node.newname);
   return 0;

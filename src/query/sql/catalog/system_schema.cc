@@ -3,10 +3,12 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
+#include "query/sql/access/role_store.h"
 #include "query/sql/binder/stored_expression.h"
 #include "query/sql/catalog/catalog.h"
 #include "query/sql/catalog/name_qualifier.h"
 #include "query/sql/parser/expression_text.h"
+#include "query/sql/routine/function_record.h"
 #include "query/sql/table/foreign_key.h"
 #include "query/sql/types/interval.h"
 #include "query/sql/types/record_codec.h"
@@ -89,11 +91,72 @@ std::string format_foreign_key(const Table& table, const ForeignKey& key, const 
   return key.is_valid ? text : text + " NOT VALID";
 }
 
-int64_t get_named_object_oid(const CatalogObject& object) {
-  if (object.name.kind == ObjectKind::kSchema) return get_namespace_oid(object.name.name.name);
+// nullopt unless `object` is a type or the schema public.
+std::optional<int64_t> find_stored_oid(const CatalogObject& object) {
   if (object.name.kind == ObjectKind::kEnum) return decode_record<EnumType>(object.definition).oid;
   if (object.name.kind == ObjectKind::kDomain) return decode_record<DomainDefinition>(object.definition).oid;
-  return derive_oid(fmt::format("{} {}", get_kind_name(object.name.kind), object.name.name.get_key()));
+  if (object.name.kind == ObjectKind::kSchema && object.name.name.name == kPublicSchema)
+    return kPublicNamespace.oid;
+  return std::nullopt;
+}
+
+// These make the keys for an OidSpace.
+std::string make_oid_key(const ObjectName& name) {
+  return fmt::format("{} {}", get_kind_name(name.kind), name.name.get_key());
+}
+
+std::string make_overload_oid_key(const QualifiedName& name, const FunctionRecord& record) {
+  std::string key = make_oid_key({ObjectKind::kFunction, name});
+  for (const FunctionParameter* input : record.list_inputs())
+    key += fmt::format(" {}", get_described_type_oid(input->get_type()));
+  return key;
+}
+
+std::string make_check_oid_key(int64_t domain_oid, const std::string& check_name) {
+  return fmt::format("{} check {}", domain_oid, check_name);
+}
+
+// Returns the OID of `object`, which for a function is that of its first overload.
+int64_t add_object_oids(const CatalogObject& object, OidSpace& oids) {
+  if (object.name.kind == ObjectKind::kFunction) {
+    std::vector<int64_t> overload_oids;
+    for (const FunctionRecord& record : decode_overloads(object))
+      overload_oids.push_back(oids.add_key(make_overload_oid_key(object.name.name, record)));
+    return overload_oids.front();
+  }
+  if (object.name.kind == ObjectKind::kDomain) {
+    const auto domain = decode_record<DomainDefinition>(object.definition);
+    for (const CheckDefinition& check : domain.checks)
+      oids.add_key(make_check_oid_key(domain.oid, check.name));
+  }
+  const std::optional<int64_t> stored_oid = find_stored_oid(object);
+  return stored_oid ? *stored_oid : oids.add_key(make_oid_key(object.name));
+}
+
+// Whether `node` is valid after DEFAULT in CREATE TABLE only in parentheses.
+bool needs_default_parentheses(const Node& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_FUNC_CALL:
+      return node.func_call->funcformat == PG_QUERY__COERCION_FORM__COERCE_SQL_SYNTAX;
+    case PG_QUERY__NODE__NODE_A_EXPR:
+    case PG_QUERY__NODE__NODE_BOOL_EXPR:
+    case PG_QUERY__NODE__NODE_NULL_TEST:
+    case PG_QUERY__NODE__NODE_BOOLEAN_TEST:
+    case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool is_parenthesized(std::string_view text) {
+  size_t depth = 0;
+  const std::vector<Token> tokens = scan_tokens(text);
+  return std::ranges::all_of(std::span(tokens).first(tokens.size() - 1), [&depth](const Token& token) {
+    depth += token.is_symbol('(') ? 1 : 0;
+    depth -= token.is_symbol(')') ? 1 : 0;
+    return depth > 0;
+  });
 }
 
 void add_domain_literal_offsets(CatalogObject& object) {
@@ -107,19 +170,46 @@ void add_domain_literal_offsets(CatalogObject& object) {
 
 ColumnDescription describe_column(const ColumnDefinition& column) {
   const bool has_domain = column.user_type && column.user_type->name.kind == ObjectKind::kDomain;
-  return {has_domain ? get_named_object_oid(*column.user_type) : get_described_type_oid(column.get_type()),
-          column.owned_sequences, column.generation.text, column.comment};
+  return {.type_oid =
+              has_domain ? *find_stored_oid(*column.user_type) : get_described_type_oid(column.get_type()),
+          .owned_sequences = column.owned_sequences,
+          .generation_text = column.generation.text,
+          .comment = column.comment,
+          .has_domain = has_domain};
 }
 
 }  // namespace
 
-int64_t get_namespace_oid(std::string_view schema) {
-  const auto* found = std::ranges::find(kNamespaces, schema, &SystemNamespace::name);
-  return found != kNamespaces.end() ? found->oid : derive_oid(fmt::format("schema {}", schema));
+const OidSpace& SystemSchema::get_named_oids() {
+  std::ignore = get_named_objects();
+  return named_oids_;
 }
 
-int64_t get_sequence_oid(const QualifiedName& name) {
-  return get_named_object_oid({{ObjectKind::kSequence, name}});
+int64_t SystemSchema::get_namespace_oid(std::string_view schema) {
+  const auto* found = std::ranges::find(kNamespaces, schema, &SystemNamespace::name);
+  return found != kNamespaces.end() ? found->oid
+                                    : get_object_oid({ObjectKind::kSchema, {{}, std::string(schema)}});
+}
+
+int64_t SystemSchema::get_object_oid(const ObjectName& name) {
+  return get_named_oids().get_oid(make_oid_key(name));
+}
+
+int64_t SystemSchema::get_function_oid(const QualifiedName& name, const FunctionRecord& record) {
+  return get_named_oids().get_oid(make_overload_oid_key(name, record));
+}
+
+int64_t SystemSchema::get_domain_check_oid(int64_t domain_oid, const std::string& check_name) {
+  return get_named_oids().get_oid(make_check_oid_key(domain_oid, check_name));
+}
+
+int64_t SystemSchema::get_role_oid(const std::string& name) {
+  if (!role_oids_) {
+    OidSpace oids;
+    for (const RoleRecord& role : list_roles(store_)) oids.add_key(role.name);
+    role_oids_ = std::move(oids);
+  }
+  return role_oids_->get_oid(name);
 }
 
 std::string format_visible_name(const QualifiedName& name, const SearchPath& path) {
@@ -145,12 +235,18 @@ int64_t SystemSchema::get_large_value_size(const TreeId& tree) {
 const std::vector<NamedObject>& SystemSchema::get_named_objects() {
   if (named_objects_) return *named_objects_;
   std::vector<NamedObject> objects;
+  OidSpace oids;
   for (CatalogObject& object : list_objects(store_)) {
     charge_memory_(kObjectSize + object.definition.size());
     if (object.name.kind == ObjectKind::kDomain) add_domain_literal_offsets(object);
-    const int64_t oid = get_named_object_oid(object);
-    objects.push_back({std::move(object), oid});
+    if (const std::optional<int64_t> oid = find_stored_oid(object)) {
+      oids.reserve_oid(*oid);
+      oids.reserve_oid(*oid + 1);  // That of its array type.
+    }
+    objects.push_back({std::move(object)});
   }
+  for (NamedObject& object : objects) object.oid = add_object_oids(object, oids);
+  named_oids_ = std::move(oids);
   return named_objects_.emplace(std::move(objects));
 }
 
@@ -178,6 +274,7 @@ std::vector<SystemNamespace> SystemSchema::list_namespaces() {
 
 const std::deque<SystemTable>& SystemSchema::get_tables() {
   if (!std::exchange(is_loaded_, true)) {
+    std::ignore = get_named_oids();  // Before the scan, which a second one would invalidate.
     visit_tables(store_, [this](const TableRecord& record) { add_table(record); });
   }
   return tables_;
@@ -246,6 +343,9 @@ void SystemSchema::add_table(TableRecord record) {
     table.constraints.push_back({.name = key.name, .column_indexes = key.columns, .foreign_key = &key});
   for (SystemConstraint& constraint : table.constraints)
     constraint.oid = assign_oid(table.name + '\0' + constraint.name, {&table, nullptr, &constraint});
+  for (const Trigger& trigger : table.triggers)
+    table.trigger_oids.push_back(
+        assign_oid(fmt::format("trigger {}{}{}", table.name, '\0', trigger.name), {}));
   discard_expressions(table);
   size_t size = table.memory_size + (2 + table.all_indexes.size()) * kObjectSize;
   for (const SystemConstraint& constraint : table.constraints)
@@ -255,7 +355,7 @@ void SystemSchema::add_table(TableRecord record) {
 
 int64_t SystemSchema::assign_oid(std::string_view name, SystemObject object) {
   int64_t oid = derive_oid(name);
-  while (!objects_.emplace(oid, object).second) ++oid;
+  while (named_oids_.contains_oid(oid) || !objects_.emplace(oid, object).second) ++oid;
   return oid;
 }
 
@@ -282,15 +382,22 @@ std::string format_type(Type type) {
   return is_string_type(type.id) ? fmt::format("{}({})", name, size) : name;
 }
 
-std::optional<std::string> format_default(const Column& column, TimeZone time_zone) {
+std::optional<std::string> format_default(const SystemTable& table, size_t column_index, TimeZone time_zone) {
+  const Column& column = table.columns[column_index];
   if (column.default_text.empty() || column.identity != Identity::kNone) return std::nullopt;
   const ParsedExpression expression(column.default_text);
   const Node& node = expression.get_root();
+  // NULL overrides the default of a domain.
+  if (node.node_case == PG_QUERY__NODE__NODE_A_CONST && node.a_const->isnull != 0 &&
+      table.column_descriptions[column_index].has_domain)
+    return "NULL::" + format_type({column.type.id});
   if (node.node_case == PG_QUERY__NODE__NODE_A_CONST)
     return format_constant(column, *node.a_const, time_zone);
   if (node.node_case == PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION)
     return absl::AsciiStrToUpper(column.default_text);
-  return column.default_text;
+  return needs_default_parentheses(node) && !is_parenthesized(column.default_text)
+             ? "(" + column.default_text + ")"
+             : column.default_text;
 }
 
 const SystemIndex* find_referenced_index(const SystemTable& parent, const ForeignKey& key) {

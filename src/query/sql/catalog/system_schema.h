@@ -7,11 +7,13 @@
 
 #include <deque>
 
-#include "query/sql/catalog/object_store.h"
+#include "query/sql/catalog/oid_space.h"
 #include "query/sql/table/table.h"
 #include "query/tree/tree_store.h"
 
 namespace redoguard::sql {
+
+struct FunctionRecord;
 
 // PostgreSQL's OIDs of the objects that always exist.
 inline constexpr int64_t kOwnerOid = 10;
@@ -51,6 +53,7 @@ struct ColumnDescription {
   std::optional<std::string> comment;
   int64_t default_oid = 0;
   std::vector<ObjectName> default_objects;  // Those that its default names.
+  bool has_domain = false;
 };
 
 // An object other than a table.
@@ -60,10 +63,16 @@ struct NamedObject : CatalogObject {
 
 // Its checks have no condition, and its defaults only their first operand.
 struct SystemTable : Table {
+  // `trigger` is an element of `triggers`.
+  [[nodiscard]] int64_t get_trigger_oid(const Trigger& trigger) const {
+    return trigger_oids[&trigger - triggers.data()];
+  }
+
   int64_t oid = 0;
   std::deque<SystemIndex> all_indexes;  // Including the primary key.
   std::deque<SystemConstraint> constraints;
   std::vector<ColumnDescription> column_descriptions;
+  std::vector<int64_t> trigger_oids;  // One for each of `triggers`.
   std::optional<std::string> comment;
 };
 
@@ -74,7 +83,7 @@ struct SystemObject {
   const SystemConstraint* constraint = nullptr;
 };
 
-// Serves one execution, and reads the catalog at its first use. An OID is a hash of the object's name: a
+// Serves one execution, and reads the catalog at its first use. An OID is derived from the object's name: a
 // TreeId would differ between the session and the writer in the transaction that creates the table.
 class SystemSchema {
  public:
@@ -94,6 +103,13 @@ class SystemSchema {
   // Enums and domains count as one kind.
   [[nodiscard]] const NamedObject* find_named_object(const ObjectName& name);
   [[nodiscard]] std::vector<SystemNamespace> list_namespaces();
+  [[nodiscard]] int64_t get_namespace_oid(std::string_view schema);
+  // Of a view, a sequence or an extension.
+  [[nodiscard]] int64_t get_object_oid(const ObjectName& name);
+  // Each overload has its own.
+  [[nodiscard]] int64_t get_function_oid(const QualifiedName& name, const FunctionRecord& record);
+  [[nodiscard]] int64_t get_domain_check_oid(int64_t domain_oid, const std::string& check_name);
+  [[nodiscard]] int64_t get_role_oid(const std::string& name);
   // The bytes in the streams that the rows of `tree` reference.
   [[nodiscard]] int64_t get_large_value_size(const TreeId& tree);
   [[nodiscard]] TreeStore& get_store() { return store_; }
@@ -102,6 +118,7 @@ class SystemSchema {
   std::optional<absl::flat_hash_map<int64_t, std::vector<uint32_t>>> blocking_process_ids;
 
  private:
+  [[nodiscard]] const OidSpace& get_named_oids();
   void add_table(TableRecord record);
   int64_t assign_oid(std::string_view name, SystemObject object);
 
@@ -112,11 +129,11 @@ class SystemSchema {
   std::deque<SystemTable> tables_;
   absl::flat_hash_map<int64_t, SystemObject> objects_;
   std::optional<std::vector<NamedObject>> named_objects_;
+  OidSpace named_oids_;  // Of `named_objects_` and their parts. The tables avoid them.
+  std::optional<OidSpace> role_oids_;
   std::optional<absl::flat_hash_map<uint64_t, int64_t>> large_value_sizes_;  // By the stamp of the tree.
 };
 
-[[nodiscard]] int64_t get_namespace_oid(std::string_view schema);
-[[nodiscard]] int64_t get_sequence_oid(const QualifiedName& name);
 // Omits the schema if `path` has it.
 [[nodiscard]] std::string format_visible_name(const QualifiedName& name, const SearchPath& path);
 // nullptr if `parent` has no unique key of these columns.
@@ -131,7 +148,8 @@ class SystemSchema {
 // Such as "character varying(20)".
 [[nodiscard]] std::string format_type(Type type);
 // A constant has PostgreSQL's form, such as 'x'::text, and any other default its source text.
-[[nodiscard]] std::optional<std::string> format_default(const Column& column, TimeZone time_zone);
+[[nodiscard]] std::optional<std::string> format_default(const SystemTable& table, size_t column_index,
+                                                        TimeZone time_zone);
 [[nodiscard]] std::string format_index(const Table& table, const Index& index, bool is_pretty);
 // `parent` is only for a foreign key.
 [[nodiscard]] std::string format_constraint(const Table& table, const SystemConstraint& constraint,

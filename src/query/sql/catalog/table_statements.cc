@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <set>
 
+#include "query/sql/access/access_statements.h"
 #include "query/sql/catalog/definition_change.h"
 #include "query/sql/catalog/index_build.h"
 #include "query/sql/catalog/partition_statements.h"
 #include "query/sql/catalog/partition_store.h"
 #include "query/sql/catalog/pending_change.h"
 #include "query/sql/catalog/table_rewrite.h"
+#include "query/sql/routine/function_statements.h"
 #include "query/sql/types/record_codec.h"
 #include "query/tree/tree_cursor.h"
 
@@ -97,13 +99,6 @@ std::optional<ChangeProgress> verify_rows(SchemaStatement& statement, const Tabl
   return std::nullopt;
 }
 
-void check_no_pending_change(const TableRecord& record) {
-  if (!record.pending_change) return;
-  throw_error(sqlstate::kLockNotAvailable,
-              "another statement is building an index or validating a constraint of relation \"{}\"",
-              record.definition.name);
-}
-
 // Returns false if `key` has lost its parent key and the statement cascades. `key` has the new column
 // indexes.
 bool keeps_foreign_key(const TableDefinition& child, const ForeignKey& key, const TableChange& parent) {
@@ -125,6 +120,17 @@ bool keeps_foreign_key(const TableDefinition& child, const ForeignKey& key, cons
   return true;
 }
 
+// Throws 55P03 if `change` of `parent` affects a foreign key in either definition of `child`.
+void check_pending_child(const TableRecord& child, const TableDefinition& parent, const TableChange& change) {
+  for (const TableDefinition* definition : list_definitions(child)) {
+    for (const ForeignKey& key : definition->foreign_keys) {
+      if (key.parent_table == parent.name &&
+          (change.needs_rewrite || !has_unique_key(change.definition, key.parent_columns)))
+        throw_pending_change(child.definition.name);
+    }
+  }
+}
+
 // Adapts the foreign keys from and to the changed table. Returns whether it has changed another table.
 bool update_foreign_keys(TreeStore& store, const TableDefinition& current, TableChange& change) {
   TableDefinition& definition = change.definition;
@@ -139,23 +145,42 @@ bool update_foreign_keys(TreeStore& store, const TableDefinition& current, Table
     const std::optional<TableRecord> child =
         name == current.name ? std::nullopt : find_table_record(store, name);
     if (!child) continue;
-    const TableDefinition& old_child =
-        child->pending_change ? child->pending_change->definition : child->definition;
+    if (child->pending_change) {
+      check_pending_child(*child, current, change);
+      continue;
+    }
     std::vector<ForeignKey> keys;
-    for (ForeignKey key : old_child.foreign_keys) {
+    for (ForeignKey key : child->definition.foreign_keys) {
       if (key.parent_table == current.name && key.parent_constraint.empty()) {
-        for (size_t& index : key.parent_columns)
-          index = std::ranges::find(change.sources, index, &TableChange::ColumnSource::old_index) -
-                  change.sources.begin();
-        if (!keeps_foreign_key(old_child, key, change)) continue;
+        for (size_t& index : key.parent_columns) index = change.find_new_index(index).value_or(SIZE_MAX);
+        if (!keeps_foreign_key(child->definition, key, change)) continue;
       }
       keys.push_back(std::move(key));
     }
-    if (encode_record(keys) == encode_record(old_child.foreign_keys)) continue;
+    if (encode_record(keys) == encode_record(child->definition.foreign_keys)) continue;
     edit_table(store, *child, [&keys](TableDefinition& edited) { edited.foreign_keys = std::move(keys); });
     has_changed_table = true;
   }
   return has_changed_table;
+}
+
+// Views and functions name the columns of a table, and a view can rely on its primary key.
+void check_dependent_objects(SchemaStatement& statement, const TableDefinition& current,
+                             const TableChange& change) {
+  const ObjectName table = current.get_object_name();
+  if (!change.keeps_columns(current))
+    check_no_dependent_objects(statement.store, table, "dropping, renaming or changing the type of a column");
+  if (!current.key_columns.empty() && change.definition.key_columns != current.key_columns)
+    drop_grouped_views(statement, table, change.cascades);
+}
+
+void update_column_grants(TreeStore& store, const TableDefinition& current, const TableChange& change) {
+  std::map<std::string, std::string> new_names;
+  for (size_t index = 0; index < change.sources.size(); ++index) {
+    if (const std::optional<size_t> old_index = change.sources[index].old_index)
+      new_names[current.columns[*old_index].name] = change.definition.columns[index].name;
+  }
+  rename_granted_columns(store, {SecurableKind::kTable, current.get_object_name().name}, new_names);
 }
 
 std::vector<ObjectName> list_released_sequences(const TableDefinition& current,
@@ -236,10 +261,21 @@ void create_table(SchemaStatement& statement, const PgQuery__CreateStmt& node) {
 }
 
 uint64_t alter_table(SchemaStatement& statement, const ObjectName& relation) {
-  const TableRecord record = statement.catalog.get_table(relation);
+  TreeStore& store = statement.store;
+  TableRecord record = statement.catalog.get_table(relation);
+  // Release 0.7.0 could erase the progress of a change, which then nothing completes or aborts.
+  if (record.pending_change && !find_change_progress(store, record.pending_change->id)) {
+    abort_pending_change(store, record);
+    record = statement.catalog.get_table(relation);
+  }
   if (const uint64_t change_id = resume_index_build(statement, record)) return change_id;
   check_no_pending_change(record);
-  return apply_table_change(statement, record, change_definition(record.definition, statement));
+  TableChange change = change_definition(record.definition, statement);
+  if (change.adds_relation) {
+    require_privilege(store, RoleRights(store, read_creator_id(store)),
+                      make_schema_securable(record.definition.schema), privilege::kCreate);
+  }
+  return apply_table_change(statement, record, std::move(change));
 }
 
 uint64_t apply_table_change(SchemaStatement& statement, const TableRecord& old_record, TableChange change) {
@@ -248,12 +284,8 @@ uint64_t apply_table_change(SchemaStatement& statement, const TableRecord& old_r
   check_no_pending_change(old_record);
   if (!change.needs_rewrite && encode_record(change.definition) == encode_record(current)) return 0;
   if (current.partition && !change.follows_parent) check_inherited_parts(store, current, change);
-  const bool keeps_columns =
-      change.sources.size() >= current.columns.size() &&
-      std::ranges::equal(current.columns, std::span(change.definition.columns).first(current.columns.size()),
-                         {}, &ColumnDefinition::get_type, &ColumnDefinition::get_type);
-  if (!keeps_columns)
-    check_no_dependent_objects(store, current.get_object_name(), "dropping a column or changing its type");
+  check_dependent_objects(statement, current, change);
+  update_column_grants(store, current, change);
   const bool has_changed_other_table = update_foreign_keys(store, current, change);
   // Those changes may have shortened its list of referencing tables.
   const TableRecord stored_record =
@@ -273,8 +305,8 @@ uint64_t apply_table_change(SchemaStatement& statement, const TableRecord& old_r
     copy_table_rows(store, build_table(current, old_record.tree), table, change.sources, statement.context);
   // An abort restores only the definition of this table.
   const bool is_online = statement.context.pending_change_id != 0 && !change.needs_rewrite &&
-                         !change.follows_parent && !has_changed_other_table && change.sequences.empty() &&
-                         released_sequences.empty() &&
+                         !change.follows_parent && !change.changes_owner && !has_changed_other_table &&
+                         change.sequences.empty() && released_sequences.empty() &&
                          !changes_constrained_default(table, current, record.definition) &&
                          !has_foreign_key_on_new_part(table, current.columns.size());
   const std::optional<ChangeProgress> progress =

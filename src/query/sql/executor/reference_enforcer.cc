@@ -158,6 +158,11 @@ void ReferenceEnforcer::apply_action(const Reference& reference, const KeyValues
   const ReferentialAction action =
       new_key == nullptr ? reference.key.delete_action : reference.key.update_action;
   if (action == ReferentialAction::kNoAction) return check_key(reference, old_key, true, true);
+  // It stands for the action of a key that may never become valid, so the outcome is not decided yet.
+  if (action == ReferentialAction::kRestrict && reference.key.is_pending) {
+    if (find_violation(reference, old_key, true)) throw_pending_change(reference.child.name);
+    return;
+  }
   if (action == ReferentialAction::kRestrict) return require_no_child(reference, old_key, true);
   const std::string table_name = quote_table_name(reference.child);
   const bool cascades = action == ReferentialAction::kCascade;

@@ -21,7 +21,9 @@ void ReferenceQueue::record_change(const Table& table, const Value* old_row, con
   if (new_row == nullptr) return;
   for (const ForeignKey& key : table.foreign_keys) {
     Bytes values = encode_columns(table, key.columns, new_row);
-    if (old_row != nullptr && values == encode_columns(table, key.columns, old_row)) continue;
+    // The update may move the row to a key that a pending change has already passed.
+    if (old_row != nullptr && !key.is_pending && values == encode_columns(table, key.columns, old_row))
+      continue;
     if (!needs_parent_row(table, key, new_row)) continue;
     if (events_.size() < kMinDeduplicatedEventCount || queued_keys_.emplace(&key, values).second)
       add_event({&table, &key, {}, std::move(values)});

@@ -37,7 +37,7 @@ RowUpdate plan_row_update(const Table& table, std::vector<std::pair<size_t, Expr
   }
   update.affects_references = std::ranges::any_of(table.referenced_columns, is_assigned);
   for (const ForeignKey& key : table.foreign_keys)
-    update.affects_references |= std::ranges::any_of(key.columns, is_assigned);
+    update.affects_references |= key.is_pending || std::ranges::any_of(key.columns, is_assigned);
   for (const Index& index : table.indexes) {
     if (update.assigns_key || std::ranges::any_of(index.used_columns, is_assigned))
       update.indexes.push_back(&index);

@@ -22,13 +22,17 @@ FunctionParameter resolve_parameter(SchemaStatement& statement, const PgQuery__T
                                     std::vector<ObjectName>& dependencies) {
   PgQuery__TypeName type_name = written_type;
   type_name.setof = 0;
+  ResolvedType resolved;
   if (type_name.pct_type != 0) {
     const NodeList names(type_name.names, type_name.n_names);
-    const Table table =
-        build_table(statement.catalog.get_table(get_qualified_name(names.first(names.size() - 1))));
-    return make_parameter("", table.columns[table.get_column_index(get_string(*names.back()))].type);
+    const TableDefinition table =
+        statement.catalog.get_table(get_qualified_name(names.first(names.size() - 1))).definition;
+    const ColumnDefinition& column =
+        table.columns[build_columns(table).get_column_index(get_string(*names.back()))];
+    resolved = {column.get_type(), column.user_type};
+  } else {
+    resolved = resolve_type_name(type_name, &statement.catalog);
   }
-  const ResolvedType resolved = resolve_type_name(type_name, &statement.catalog);
   require_base_type(resolved.type.id);
   FunctionParameter parameter = make_parameter("", resolved.type);
   if (resolved.user_type) {
@@ -156,6 +160,27 @@ auto find_overload(std::vector<FunctionRecord>& overloads, const FunctionRecord&
   });
 }
 
+// A call selects an overload by the base types, but a domain still belongs to the signature.
+bool have_same_domains(const FunctionRecord& first, const FunctionRecord& second) {
+  const auto get_domain = [](const FunctionParameter* input) {
+    return input->type_modifier < 0 ? input->user_type : std::nullopt;
+  };
+  return std::ranges::equal(first.list_inputs(), second.list_inputs(), {}, get_domain, get_domain);
+}
+
+// Views select the columns of a result by their names.
+void check_replaced_results(TreeStore& store, const ObjectName& name, const FunctionRecord& replaced,
+                            const FunctionRecord& record) {
+  const bool keeps_names = std::ranges::equal(replaced.results, record.results, {}, &FunctionParameter::name,
+                                              &FunctionParameter::name);
+  if (replaced.returns_set != record.returns_set || replaced.is_trigger != record.is_trigger ||
+      !std::ranges::equal(replaced.results, record.results, {}, &FunctionParameter::get_type,
+                          &FunctionParameter::get_type) ||
+      (!keeps_names && record.results.size() > 1))
+    throw_error(sqlstate::kInvalidFunctionDefinition, "cannot change return type of existing function");
+  if (!keeps_names) check_no_dependent_objects(store, name, "renaming the result");
+}
+
 void store_overloads(TreeStore& store, CatalogObject& object, const std::vector<FunctionRecord>& overloads) {
   object.definition = encode_record(overloads);
   object.dependencies.clear();
@@ -214,16 +239,14 @@ void create_function(SchemaStatement& statement, const PgQuery__CreateFunctionSt
       object.definition.empty() ? std::vector<FunctionRecord>() : decode_overloads(object);
   RoleId owner_id = read_creator_id(statement.store);
   if (const auto overload = find_overload(overloads, record); overload != overloads.end()) {
+    if (!have_same_domains(*overload, record)) throw_unsupported("overloads that differ only in a domain");
     if (node.replace == 0)
       throw_error(sqlstate::kDuplicateFunction, "function \"{}\" already exists with same argument types",
                   name.name);
     const Securable replaced = make_function_securable(name, *overload);
     require_ownership(statement.store, RoleRights(statement.store, owner_id), replaced);
     owner_id = read_access_list(statement.store, replaced).owner_id;
-    if (overload->returns_set != record.returns_set || overload->is_trigger != record.is_trigger ||
-        !std::ranges::equal(overload->results, record.results, {}, &FunctionParameter::get_type,
-                            &FunctionParameter::get_type))
-      throw_error(sqlstate::kInvalidFunctionDefinition, "cannot change return type of existing function");
+    check_replaced_results(statement.store, object.name, *overload, record);
     check_replaced_parameters(*overload, record);
     overloads.erase(overload);
   } else if (!overloads.empty()) {
@@ -250,7 +273,8 @@ std::optional<Securable> find_function_securable(SchemaStatement& statement,
   for (const Node* argument : NodeList(node.objargs, node.n_objargs))
     named.parameters.push_back(resolve_parameter(statement, *argument->type_name, dependencies));
   const auto overload = node.args_unspecified != 0 ? overloads.begin() : find_overload(overloads, named);
-  if (overload == overloads.end()) return std::nullopt;
+  if (overload == overloads.end() || (node.args_unspecified == 0 && !have_same_domains(*overload, named)))
+    return std::nullopt;
   return make_function_securable(object->name.name, *overload);
 }
 

@@ -37,5 +37,9 @@ std::optional<Securable> resolve_function(SchemaStatement& statement, const PgQu
 
 // In view_statements.cc.
 void create_view(SchemaStatement& statement, const PgQuery__ViewStmt& node);
+// The tables whose primary keys the GROUP BY clauses of `view` need.
+[[nodiscard]] std::vector<QualifiedName> list_grouped_tables(TreeStore& store, const CatalogObject& view);
+// For the removal of the primary key of `table`. Without `cascades` it throws 2BP01 if a view needs that key.
+void drop_grouped_views(SchemaStatement& statement, const ObjectName& table, bool cascades);
 
 }  // namespace redoguard::sql

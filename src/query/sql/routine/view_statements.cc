@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "query/sql/access/plan_access.h"
 #include "query/sql/binder/catalog_binder.h"
 #include "query/sql/catalog/name_qualifier.h"
 #include "query/sql/planner/plan.h"
@@ -12,54 +13,57 @@
 namespace redoguard::sql {
 namespace {
 
+constexpr uint32_t kSequenceColumnCount = 3;
+
 std::string get_view_query(std::string_view statement_text) {
   const std::vector<Token> tokens = scan_tokens(statement_text);
   const auto keyword = std::ranges::find_if(tokens, [](const Token& token) { return token.is_word("as"); });
   return std::string(get_source_text({keyword + 1, tokens.end()}));
 }
 
-// Finds the objects that `query` names. It may also list a relation that an item of WITH hides.
+uint32_t count_relation_columns(SchemaStatement& statement, const CatalogObject& object) {
+  if (object.name.kind == ObjectKind::kTable)
+    return statement.catalog.get_table(object.name).definition.columns.size();
+  if (object.name.kind == ObjectKind::kView)
+    return decode_record<ViewRecord>(object.definition).column_names.size();
+  return object.name.kind == ObjectKind::kSequence ? kSequenceColumnCount : 0;
+}
+
+// The objects that `query` names.
 std::vector<ViewReference> list_view_references(SchemaStatement& statement, const Node& query) {
   std::vector<ViewReference> references;
-  const auto add_object = [&](ObjectKind kind, NodeList names) {
-    if (names.size() > 2 || (names.size() == 2 && get_string(*names[0]) == "pg_catalog")) return;
-    const QualifiedName name = get_qualified_name(names);
+  const auto add_object = [&](ObjectKind kind, const QualifiedName& name, int32_t /*location*/) {
     if (const std::optional<CatalogObject> object = statement.catalog.find_object(kind, name))
-      references.push_back({name, object->name});
+      references.push_back({name, object->name, count_relation_columns(statement, *object)});
   };
+  const std::set<const Node*> with_references = list_with_references(query);
   visit_nodes(query.base, [&](const Node& node) {
-    if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && may_be_stored_function(*node.func_call))
-      add_object(ObjectKind::kFunction, {node.func_call->funcname, node.func_call->n_funcname});
-    if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST)
-      add_object(ObjectKind::kEnum, {node.type_cast->type_name->names, node.type_cast->type_name->n_names});
-    if (node.node_case != PG_QUERY__NODE__NODE_RANGE_VAR) return;
-    const QualifiedName name = get_relation_name(*node.range_var);
-    const std::optional<ObjectName> relation = statement.catalog.find_relation(name);
-    if (!relation || (relation->kind != ObjectKind::kTable && relation->kind != ObjectKind::kView)) return;
-    const size_t column_count =
-        relation->kind == ObjectKind::kTable
-            ? statement.catalog.get_table(*relation).definition.columns.size()
-            : decode_record<ViewRecord>(
-                  statement.catalog.find_object(ObjectKind::kView, relation->name)->definition)
-                  .column_names.size();
-    references.push_back({name, *relation, static_cast<uint32_t>(column_count)});
+    visit_object_names(node, add_object);
+    if (node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR && !with_references.contains(&node))
+      add_object(ObjectKind::kView, get_relation_name(*node.range_var), node.range_var->location);
   });
   return references;
 }
 
-PlanPointer plan_view_query(SchemaStatement& statement, const std::string& query) {
-  const RunContext& run = statement.store.get_run();
+PlanPointer plan_query_text(TreeStore& store, const std::string& query) {
+  const RunContext& run = store.get_run();
   // Planning uses other stores.
-  const absl::Cleanup attach_run = [&] { statement.store.attach_run(run); };
-  return PlanCache().get_plan(std::string(get_search_path_prefix(statement.text)) + query, {}, run);
+  const absl::Cleanup attach_run = [&] { store.attach_run(run); };
+  return PlanCache().get_plan(query, {}, run);
+}
+
+PlanPointer plan_view(TreeStore& store, const QualifiedName& view) {
+  return plan_query_text(store, fmt::format("SELECT * FROM {}.{}", format_identifier(view.schema),
+                                            format_identifier(view.name)));
+}
+
+PlanPointer plan_view_query(SchemaStatement& statement, const std::string& query) {
+  return plan_query_text(statement.store, std::string(get_search_path_prefix(statement.text)) + query);
 }
 
 void check_replacement(SchemaStatement& statement, const QualifiedName& name,
                        const std::vector<ResultColumn>& columns) {
-  const std::vector<ResultColumn> old_columns =
-      plan_view_query(statement, fmt::format("SELECT * FROM {}.{}", format_identifier(name.schema),
-                                             format_identifier(name.name)))
-          ->columns;
+  const std::vector<ResultColumn> old_columns = plan_view(statement.store, name)->columns;
   if (columns.size() < old_columns.size() ||
       !std::equal(old_columns.begin(), old_columns.end(), columns.begin()))
     throw_error(sqlstate::kInvalidTableDefinition,
@@ -106,7 +110,42 @@ void create_view(SchemaStatement& statement, const PgQuery__ViewStmt& node) {
     if (reference.object != object.name && std::ranges::count(object.dependencies, reference.object) == 0)
       object.dependencies.push_back(reference.object);
   }
+  if (const auto replaced = statement.catalog.find_object(ObjectKind::kView, name))
+    object.comment = replaced->comment;
   store_object(statement.store, object);
+}
+
+std::vector<QualifiedName> list_grouped_tables(TreeStore& store, const CatalogObject& view) try {
+  std::vector<QualifiedName> tables;
+  const auto is_grouping = [](const Token& token) { return token.is_word("group"); };
+  const auto record = decode_record<ViewRecord>(view.definition);
+  if (std::ranges::none_of(scan_tokens(record.query), is_grouping)) return tables;
+  const PlanPointer plan = plan_view(store, view.name.name);
+  for (const GroupingDependency& dependency : plan->access->grouping_dependencies) {
+    if (dependency.view == view.name.name) tables.push_back(dependency.table);
+  }
+  return tables;
+} catch (const SqlError& error) {
+  // Release 0.7.0 could drop what a view needs, and such a view must not block other statements.
+  if (!error.is_data_dependent()) throw;
+  return {};
+}
+
+void drop_grouped_views(SchemaStatement& statement, const ObjectName& table, bool cascades) {
+  std::vector<ObjectName> views;
+  for (const CatalogObject& object : list_objects(statement.store)) {
+    if (object.name.kind != ObjectKind::kView || std::ranges::count(object.dependencies, table) == 0 ||
+        std::ranges::count(list_grouped_tables(statement.store, object), table.name) == 0)
+      continue;
+    if (!cascades) {
+      throw SqlError(sqlstate::kDependentObjectsStillExist,
+                     fmt::format("cannot drop the primary key of table {} because other objects depend on it",
+                                 table.name.name),
+                     fmt::format("view {} depends on it", object.name.name.name));
+    }
+    views.push_back(object.name);
+  }
+  drop_objects(statement, std::move(views), true);
 }
 
 }  // namespace redoguard::sql
