@@ -5,6 +5,7 @@ install(FILES packaging/redoguard.toml packaging/alerts.yml packaging/dashboard.
   DESTINATION ${CMAKE_INSTALL_DATADIR}/redoguard)
 install(DIRECTORY docs/ TYPE DOC)
 install(DIRECTORY examples TYPE DOC PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY workloads TYPE DOC)
 install(FILES CHANGELOG.md TYPE DOC)
 install(FILES LICENSE TYPE DOC RENAME copyright)
 

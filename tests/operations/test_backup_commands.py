@@ -20,7 +20,7 @@ QUERY = "SELECT * FROM payments ORDER BY id"
 
 @pytest.fixture
 def backup(start_cluster):
-    cluster = start_cluster(instance_count=2)
+    cluster = start_cluster(instance_count=2, settings={"database_name": "clearing"})
     with cluster.connect() as connection:
         connection.execute(
             "CREATE TABLE payments (id bigint PRIMARY KEY, amount bigint NOT NULL, message text)"
