@@ -46,11 +46,15 @@ Value call_regex_test(const Call& call) {
   return Value::make_boolean(!match_arguments(call, options).ranges.empty());
 }
 
-template <bool kPrefersGroup>
-Value call_regex_substring(const Call& call) {
-  const RegexMatches matches = match_arguments(call, {.needs_groups = kPrefersGroup});
+// The whole match if the pattern has no group.
+Value get_first_group(const Call& call, const RegexMatches& matches) {
   return matches.ranges.empty() ? Value()
                                 : get_matched_text(call, matches.ranges[matches.group_count > 0 ? 1 : 0]);
+}
+
+template <bool kPrefersGroup>
+Value call_regex_substring(const Call& call) {
+  return get_first_group(call, match_arguments(call, {.needs_groups = kPrefersGroup}));
 }
 
 Value call_regex_match(const Call& call) {
@@ -83,7 +87,9 @@ void append_replacement(const Call& call, std::span<const RegexMatches::Range> g
 }
 
 Value call_regex_replace(const Call& call) {
-  const RegexMatches matches = match_arguments(call, read_regex_flags(call, 3, true));
+  RegexOptions options = read_regex_flags(call, 3, true);
+  options.needs_groups = call.get_bytes(2).find('\\') != ByteSpan::npos;
+  const RegexMatches matches = match_arguments(call, options);
   const ByteSpan text = call.get_bytes(0);
   Bytes result;
   size_t offset = 0;
@@ -112,12 +118,14 @@ Value call_regex_split(const Call& call) {
   return make_array(TypeId::kText, parts, call.arena);
 }
 
-// Calls `append_character` for each character of a pattern with an ESCAPE clause.
-void visit_pattern(const Call& call,
+// Calls `append_character` for each character of the argument with `pattern_index`. The next argument is its
+// ESCAPE clause.
+void visit_pattern(const Call& call, size_t pattern_index,
                    absl::FunctionRef<void(std::string_view character, bool is_escaped)> append_character) {
-  const std::string_view escape = call.arguments.size() > 1 ? call.get_bytes(1) : "\\";
+  const std::string_view escape =
+      call.arguments.size() > pattern_index + 1 ? call.get_bytes(pattern_index + 1) : "\\";
   if (count_characters(escape) > 1) throw_error(sqlstate::kInvalidEscapeSequence, "invalid escape string");
-  for (std::string_view rest = call.get_bytes(0); !rest.empty();) {
+  for (std::string_view rest = call.get_bytes(pattern_index); !rest.empty();) {
     call.context.add_cost(WorkMeter::kOperandCost);
     const bool is_escaped = !escape.empty() && rest.starts_with(escape);
     if (is_escaped) rest.remove_prefix(escape.size());
@@ -127,29 +135,76 @@ void visit_pattern(const Call& call,
 
 Value call_like_escape(const Call& call) {
   Bytes pattern;
-  visit_pattern(call, [&](std::string_view character, bool is_escaped) {
+  visit_pattern(call, 0, [&](std::string_view character, bool is_escaped) {
     pattern.append(is_escaped || character == "\\" ? "\\" : "").append(character);
   });
   return call.arena.copy_bytes(pattern);
 }
 
-Value call_similar_escape(const Call& call) {
-  Bytes pattern = "^(?:";
-  bool is_in_bracket = false;
-  visit_pattern(call, [&](std::string_view character, bool is_escaped) {
-    if (is_escaped && character == "\"") throw_unsupported("a quoted part in SIMILAR TO");
-    if (is_escaped || character == "\\" || (!is_in_bracket && character.find_first_of(".^$") == 0)) {
-      pattern.append(character.empty() ? "" : "\\").append(character);
+// Translates a pattern of SIMILAR TO into a regular expression.
+class SimilarPatternTranslator {
+ public:
+  void append_character(std::string_view character, bool is_escaped) {
+    if (character.empty()) return;
+    if (is_escaped && character == "\"" && bracket_depth_ == 0) return append_separator();
+    if (is_escaped || character == "\\" || (bracket_depth_ == 0 && character.find_first_of(".^$") == 0)) {
+      pattern_.append("\\").append(character);
+      bracket_position_ = kBracketInterior;
+    } else if (bracket_depth_ > 0) {
+      append_in_bracket(character);
     } else {
-      pattern.append(is_in_bracket      ? character
-                     : character == "%" ? ".*"
-                     : character == "_" ? "."
-                     : character == "(" ? "(?:"
-                                        : character);
-      is_in_bracket = character == "[" || (is_in_bracket && character != "]");
+      pattern_.append(character == "%"   ? ".*"
+                      : character == "_" ? "."
+                      : character == "(" ? "(?:"
+                                         : character);
+      bracket_depth_ = character == "[" ? 1 : 0;
+      bracket_position_ = 0;
     }
+  }
+
+  [[nodiscard]] Bytes get_pattern() const { return pattern_ + ")$"; }
+
+ private:
+  // Before this position, which `^` advances by one, a `]` is a member of the set.
+  static constexpr size_t kBracketInterior = 2;
+
+  // The part between two separators is the group that `substring` returns. The one before it is shortest.
+  void append_separator() {
+    constexpr std::string_view kInvalidUseOfEscapeCharacter = "2200C";
+    if (++separator_count_ > 2) {
+      throw_error(kInvalidUseOfEscapeCharacter,
+                  "SQL regular expression may not contain more than two escape-double-quote separators");
+    }
+    pattern_.append(separator_count_ == 1 ? "){1,1}?(" : "){1,1}(?:");
+  }
+
+  void append_in_bracket(std::string_view character) {
+    pattern_.append(character);
+    if (character == "[") ++bracket_depth_;
+    if (character == "]" && bracket_position_ >= kBracketInterior) --bracket_depth_;
+    bracket_position_ = character == "^" ? bracket_position_ + 1 : kBracketInterior;
+  }
+
+  Bytes pattern_ = "^(?:";
+  size_t bracket_depth_ = 0;
+  size_t bracket_position_ = 0;
+  size_t separator_count_ = 0;
+};
+
+Bytes translate_similar_pattern(const Call& call, size_t pattern_index) {
+  SimilarPatternTranslator translator;
+  visit_pattern(call, pattern_index, [&](std::string_view character, bool is_escaped) {
+    translator.append_character(character, is_escaped);
   });
-  return call.arena.copy_bytes(pattern, ")$");
+  return translator.get_pattern();
+}
+
+Value call_similar_escape(const Call& call) {
+  return call.arena.copy_bytes(translate_similar_pattern(call, 0));
+}
+
+Value call_similar_substring(const Call& call) {
+  return get_first_group(call, find_regex_matches(call.get_bytes(0), translate_similar_pattern(call, 1), {}));
 }
 
 constexpr auto kPatternFunctions = std::to_array<FunctionDefinition>({
@@ -159,6 +214,7 @@ constexpr auto kPatternFunctions = std::to_array<FunctionDefinition>({
     {"~*(bpchar, text) bool", call_regex_test<true>},
     {"regexp_like(text, text, text?) bool", call_regex_test<false>},
     {"substring(text, text) text", call_regex_substring<true>},
+    {"substring(text, text, text) text", call_similar_substring},
     {"regexp_substr(text, text) text", call_regex_substring<false>},
     {"regexp_match(text, text, text?) text[]", call_regex_match},
     {"regexp_count(text, text) int4", call_regex_count},

@@ -1,7 +1,6 @@
 #pragma once
 
-// PostgreSQL's regular expressions on RE2, which takes linear time. Back references and lookaround give
-// 0A000.
+// PostgreSQL's regular expressions on RE2. Back references and lookaround give 0A000.
 
 #include <string>
 #include <vector>
