@@ -221,7 +221,10 @@ class QueryBinder final : public CatalogBinder {
   Expression bind_routine_parameter(size_t index);
   std::optional<WholeRow> find_whole_row(std::string_view name) override;
   [[nodiscard]] std::optional<size_t> find_routine_parameter(NodeList fields) const;
-  Type use_parameter_type(const FunctionParameter& parameter);
+  // If `parameter` has a domain, gives it the modifier of that domain, which it returns.
+  std::optional<CatalogObject> use_parameter_type(FunctionParameter& parameter);
+  // Adds the constraints of the domain of `parameter`, if any, to `value`, which is still evaluated once.
+  Expression check_domain(FunctionParameter parameter, Expression value);
   // These two return nothing, and bind nothing, unless the function is stored.
   [[gnu::noinline]] std::optional<Expression> bind_stored_call(const PgQuery__FuncCall& node);
   [[gnu::noinline]] Expression bind_advisory_lock(const PgQuery__FuncCall& node, size_t function_index);

@@ -116,7 +116,8 @@ Expression QueryBinder::bind_call(const Node& node) {
     const FunctionRecord& record = functions[stored_call->integer].record;
     if (record.returns_set || record.results.size() > 1)
       throw_unsupported(fmt::format("the function {}, which returns a set or a row, outside FROM", name));
-    return std::move(*stored_call);
+    return record.results.empty() ? std::move(*stored_call)
+                                  : check_domain(record.results[0], std::move(*stored_call));
   }
   if (const std::optional<size_t> index = find_advisory_lock_function(call))
     return bind_advisory_lock(call, *index);

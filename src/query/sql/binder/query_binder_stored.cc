@@ -6,8 +6,10 @@
 
 #include "query/sql/access/access_list.h"
 #include "query/sql/binder/query_binder.h"
+#include "query/sql/binder/stored_expression.h"
 #include "query/sql/catalog/pg_objects.h"
 #include "query/sql/functions/function_registry.h"
+#include "query/sql/functions/repeated_operand.h"
 #include "query/sql/parser/expression_text.h"
 #include "query/sql/routine/function_statements.h"
 #include "query/sql/types/record_codec.h"
@@ -171,19 +173,39 @@ void QueryBinder::convert_result(size_t index, Expression& result) {
   const Type type = routine_bindings_->result_types[index];
   // Without an assignment cast, PL/pgSQL converts through the text form.
   CastContext context = CastContext::kAssignment;
-  if (!is_castable(result.type.id, type.id, context)) {
+  const bool is_other_enum =
+      get_element_type(type.id) == TypeId::kEnum && result.type.id == type.id && result.type != type;
+  if (is_other_enum || !is_castable(result.type.id, type.id, context)) {
     result = convert_expression(std::move(result), {TypeId::kText}, context = CastContext::kExplicit);
   }
   result = coercer_.coerce_expression(lower_expression(std::move(result)), type, context);
 }
 
-Type QueryBinder::use_parameter_type(const FunctionParameter& parameter) {
-  const std::optional<CatalogObject> type =
+std::optional<CatalogObject> QueryBinder::use_parameter_type(FunctionParameter& parameter) {
+  std::optional<CatalogObject> type =
       parameter.user_type ? coercer_.objects->find_object(ObjectKind::kEnum, *parameter.user_type)
                           : std::nullopt;
-  if (type && type->name.kind == ObjectKind::kEnum)
+  if (!type) return type;
+  if (type->name.kind == ObjectKind::kEnum) {
     coercer_.add_enum_types(std::array{decode_record<EnumType>(type->definition)});
-  return parameter.get_type();
+    return std::nullopt;
+  }
+  parameter.type_modifier = decode_record<DomainDefinition>(type->definition).base_type_modifier;
+  return type;
+}
+
+Expression QueryBinder::check_domain(FunctionParameter parameter, Expression value) {
+  const std::optional<CatalogObject> domain = use_parameter_type(parameter);
+  if (!domain) return value;
+  RepeatedOperand operand([&value] { return std::move(value); });
+  operand.set_use_count(2, RepeatedOperand::VolatileEvaluation::kOnce);
+  Expression use = operand.make_use();
+  const bool is_shared = use.kind == ExpressionKind::kLetOperand;
+  Expression checked = make_domain_cast(*domain, std::move(use));
+  add_bound_size(measure_expression(checked));
+  if (is_shared && contains_kind(checked, ExpressionKind::kLet))
+    throw_unsupported(fmt::format("this value for the domain {}", domain->name.name.name));
+  return operand.finish_construct(std::move(checked));
 }
 
 size_t QueryBinder::add_function(std::string name, FunctionRecord record) {
@@ -229,9 +251,12 @@ std::optional<Expression> QueryBinder::bind_stored_call(const PgQuery__FuncCall&
   if (std::ranges::count(matches, match.score, &OverloadMatch::score) > 1)
     throw_error(sqlstate::kAmbiguousFunction, "function {} is not unique",
                 describe_call(name.name, arguments));
-  const FunctionRecord& record = *match.record;
+  FunctionRecord record = *match.record;
   if (record.is_trigger) throw_unsupported("a direct call of a trigger function");
   access.add_object_use(make_function_securable(object->name.name, record), privilege::kExecute);
+  for (std::vector<FunctionParameter>* parameters : {&record.parameters, &record.results}) {
+    for (FunctionParameter& parameter : *parameters) use_parameter_type(parameter);
+  }
   std::vector<Expression> values;
   for (const FunctionParameter* input : record.list_inputs()) {
     const size_t position =
@@ -239,11 +264,11 @@ std::optional<Expression> QueryBinder::bind_stored_call(const PgQuery__FuncCall&
     Expression value = position < arguments.size()
                            ? std::move(arguments[position])
                            : bind_node(ParsedExpression(input->default_text).get_root());
-    values.push_back(
-        coercer_.coerce_expression(std::move(value), use_parameter_type(*input), CastContext::kAssignment));
+    values.push_back(check_domain(
+        *input, coercer_.coerce_expression(std::move(value), input->get_type(), CastContext::kAssignment)));
   }
-  Type type{TypeId::kText};  // Also for void.
-  for (const FunctionParameter& result : record.results) type = use_parameter_type(result);
+  const Type type =
+      record.results.empty() ? Type{TypeId::kText} : record.results.back().get_type();  // Or void.
   const size_t index = std::ranges::find_if(functions,
                                             [&](const StoredFunction& other) {
                                               return other.name == name.name &&

@@ -32,7 +32,8 @@ RoutineSignature FunctionRecord::make_signature(const std::string& name) const {
                              .returns_void = results.empty() && !is_trigger,
                              .is_trigger = is_trigger};
   for (const FunctionParameter& parameter : parameters) {
-    if (parameter.is_input) signature.input_indexes.push_back(signature.parameter_names.size());
+    if (parameter.is_input || language != "sql")
+      signature.input_indexes.push_back(signature.parameter_names.size());
     signature.parameter_names.push_back(parameter.is_input || language != "sql" ? parameter.name : "");
     signature.has_output_parameters |= parameter.is_output;
   }

@@ -166,13 +166,11 @@ class PlpgsqlParser {
   RoutineStep parse_assigned_value(VariableReference target) {
     const std::span<const Token> tokens = take_tokens({";"});
     if (tokens.empty()) throw_syntax_error();
-    if (std::vector<VariableReference> records = list_copied_records(tokens); !records.empty()) {
-      records.insert(records.begin(), std::move(target));
-      return {.kind = StepKind::kCopyRecord, .targets = std::move(records)};
-    }
-    return {.kind = StepKind::kAssign,
+    std::vector<VariableReference> targets = list_copied_records(tokens);
+    targets.insert(targets.begin(), std::move(target));
+    return {.kind = targets.size() > 1 ? StepKind::kCopyRecord : StepKind::kAssign,
             .sql = make_expression(std::string(get_source_text(tokens))),
-            .targets = {std::move(target)}};
+            .targets = std::move(targets)};
   }
 
   // The types are those of a query that never runs. A plain name may also be that of a table.
@@ -425,6 +423,7 @@ class PlpgsqlParser {
       parse_for_header(step, label);
     } else if (accept_word("foreach")) {
       step.kind = StepKind::kQueryLoop;
+      step.is_foreach = true;
       step.targets = {take_target()};
       require_word("in");
       require_word("array");

@@ -26,16 +26,17 @@ struct RoutineSql {
 };
 
 enum class StepKind : uint8_t {
-  kBlock,       // `steps`, with the exception handlers `branches`.
-  kDeclare,     // `targets[0]` gets the result types of `sql`, or else of `fallback_sql`, and becomes NULL.
-  kAssign,      // `targets` get the value of the expression `sql`.
-  kCopyRecord,  // `targets[0]` gets the first of the other `targets` that has a row.
-  kQuery,       // Runs `sql`, and sets FOUND. `targets` get its first row.
-  kIf,          // The first of `branches` whose condition holds.
-  kLoop,        // Repeats `steps` while `sql`, if any, is true.
-  kRangeLoop,   // `sql` gives the first value, the last value and the step for `targets[0]`.
-  kQueryLoop,   // Runs `steps` with each row of `sql` in `targets`.
-  kExit,        // These two apply to the step with `target_depth`.
+  kBlock,    // `steps`, with the exception handlers `branches`.
+  kDeclare,  // `targets[0]` gets the result types of `sql`, or else of `fallback_sql`, and becomes NULL.
+  kAssign,   // `targets` get the value of the expression `sql`.
+  // `targets[0]` gets the first of the other `targets` that has a row. If those are scalars, it is a kAssign.
+  kCopyRecord,
+  kQuery,      // Runs `sql`, and sets FOUND. `targets` get its first row.
+  kIf,         // The first of `branches` whose condition holds.
+  kLoop,       // Repeats `steps` while `sql`, if any, is true.
+  kRangeLoop,  // `sql` gives the first value, the last value and the step for `targets[0]`.
+  kQueryLoop,  // Runs `steps` with each row of `sql` in `targets`.
+  kExit,       // These two apply to the step with `target_depth`.
   kContinue,
   kReturn,
   kReturnNext,   // Adds the result variables as a row.
@@ -68,6 +69,7 @@ struct RoutineStep {
   bool is_strict = false;      // INTO STRICT.
   bool discards_rows = false;  // PERFORM, and the statements of an SQL function.
   bool is_reverse = false;     // Of kRangeLoop.
+  bool is_foreach = false;     // Of kQueryLoop.
   bool may_write = false;      // Of kBlock.
 };
 
@@ -100,7 +102,8 @@ inline constexpr auto kTriggerVariableNames =
 struct RoutineSignature {
   std::string name;
   std::vector<std::string> parameter_names;
-  std::vector<size_t> input_indexes;  // In `parameter_names`.
+  // For each $n, an index in `parameter_names`. PL/pgSQL also numbers the output parameters.
+  std::vector<size_t> input_indexes;
   bool has_output_parameters = false;
   bool returns_set = false;
   bool returns_void = true;

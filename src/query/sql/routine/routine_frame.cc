@@ -244,9 +244,7 @@ PreparedSql RoutineFrame::prepare_sql(const RoutineSql& sql, std::span<const Typ
   std::vector<RoutineBindings::Record> records;
   if (has_whole_record) records = append_whole_records(sql, prepared, types);
   types.insert(types.end(), result_types.begin(), result_types.end());
-  prepared.plan = cache_.find_plan({function_.id, sql.index}, types, records);
-  if (prepared.plan == nullptr || !is_plan_valid(*prepared.plan, *run))
-    prepared.plan = plan_sql(sql, types, prepared.parameters.size(), std::move(records));
+  prepared.plan = get_plan(sql, types, prepared.parameters.size(), std::move(records));
   return prepared;
 }
 
@@ -274,8 +272,11 @@ std::vector<RoutineBindings::Record> RoutineFrame::append_whole_records(const Ro
   return records;
 }
 
-PlanPointer RoutineFrame::plan_sql(const RoutineSql& sql, std::span<const Type> types, size_t parameter_count,
+PlanPointer RoutineFrame::get_plan(const RoutineSql& sql, std::span<const Type> types, size_t parameter_count,
                                    std::vector<RoutineBindings::Record> records) {
+  if (PlanPointer plan = cache_.find_plan({function_.id, sql.index}, types, records);
+      plan != nullptr && is_plan_valid(*plan, *run))
+    return plan;
   const std::span result_types = types.subspan(parameter_count);
   RoutineBindings bindings{.records = records, .result_types = {result_types.begin(), result_types.end()}};
   for (size_t index = 0; index < parameter_count; ++index)
@@ -361,7 +362,10 @@ RoutineFrame::Row RoutineFrame::make_row(const Plan& plan, std::span<const Value
 }
 
 RoutineFrame::Row RoutineFrame::evaluate_sql(const RoutineSql& sql, std::span<const Type> result_types) {
-  const PreparedSql prepared = prepare_sql(sql, result_types);
+  return fetch_only_row(prepare_sql(sql, result_types));
+}
+
+RoutineFrame::Row RoutineFrame::fetch_only_row(const PreparedSql& prepared) {
   std::optional<Row> row;
   run_sql(prepared, [&](std::span<const Value> values) {
     if (row) throw_error(sqlstate::kCardinalityViolation, "query returned more than one row");
@@ -369,6 +373,27 @@ RoutineFrame::Row RoutineFrame::evaluate_sql(const RoutineSql& sql, std::span<co
     return true;
   });
   return row ? std::move(*row) : make_row(*prepared.plan, {}, false);
+}
+
+RoutineFrame::Row RoutineFrame::convert_row(const RoutineSql& assignment, Row row,
+                                            std::span<const Type> types) {
+  const size_t count = std::min(row.size(), types.size());
+  if (std::ranges::equal(std::span(row).first(count), types.first(count),
+                         [](const RoutineField& field, Type type) {
+                           return field.type == type || (field.type.id == type.id && type.modifier < 0);
+                         }))
+    return row;
+  RoutineSql conversion{"SELECT ", {}, assignment.index};
+  PreparedSql prepared;
+  TypeList all_types;
+  for (const RoutineField& field : std::span(row).first(count)) {
+    all_types.push_back(field.type);
+    prepared.parameters.push_back(field.value);
+    conversion.text += fmt::format("{}${}", all_types.size() > 1 ? ", " : "", all_types.size());
+  }
+  all_types.insert(all_types.end(), types.begin(), types.begin() + static_cast<ptrdiff_t>(count));
+  prepared.plan = get_plan(conversion, all_types, count, {});
+  return fetch_only_row(prepared);
 }
 
 bool RoutineFrame::takes_field_names(std::span<const VariableReference> targets) const {

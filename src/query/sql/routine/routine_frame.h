@@ -54,6 +54,9 @@ class RoutineFrame {
   uint64_t run_sql(const PreparedSql& prepared, RowVisitor visit_row);
   // The only row of an expression list. Its fields have no names, and are NULL if it has none.
   [[nodiscard]] Row evaluate_sql(const RoutineSql& sql, std::span<const Type> result_types = {});
+  // Gives the first fields of `row` the `types`, as an assignment of an expression does. The plan is cached
+  // for `assignment`.
+  [[nodiscard]] Row convert_row(const RoutineSql& assignment, Row row, std::span<const Type> types);
   // Copies `values`, which may be empty for a row of NULLs.
   [[nodiscard]] static Row make_row(const Plan& plan, std::span<const Value> values, bool has_names = true);
   // Whether assign_row gives one of `targets` the names of the row's fields.
@@ -82,9 +85,10 @@ class RoutineFrame {
   [[nodiscard]] std::vector<RoutineBindings::Record> append_whole_records(const RoutineSql& sql,
                                                                           PreparedSql& prepared,
                                                                           TypeList& types);
-  // Also caches the plan. `types` and `records` are those of RoutineCache::Entry.
-  [[nodiscard]] PlanPointer plan_sql(const RoutineSql& sql, std::span<const Type> types,
+  // Plans `sql` unless the cache has its plan. `types` and `records` are those of RoutineCache::Entry.
+  [[nodiscard]] PlanPointer get_plan(const RoutineSql& sql, std::span<const Type> types,
                                      size_t parameter_count, std::vector<RoutineBindings::Record> records);
+  [[nodiscard]] Row fetch_only_row(const PreparedSql& prepared);
   void check_permission(const Plan& plan) const;
   void charge_variables();
   // Counts this call towards the limits of the outermost statement and of the instance.

@@ -214,33 +214,39 @@ class RoutineRunner {
   }
 
   void assign_expression(const RoutineStep& step) {
-    RoutineFrame::Row row = frame_.evaluate_sql(*step.sql, frame_.list_target_types(step.targets));
+    const std::span target = std::span(step.targets).first(1);
+    RoutineFrame::Row row = frame_.evaluate_sql(*step.sql, frame_.list_target_types(target));
     if (row.size() != 1) throw_error(sqlstate::kSyntaxError, "an expression has {} columns", row.size());
-    const bool is_record = !is_scalar(step.targets[0]);
+    const bool is_record = !is_scalar(target[0]);
     if (is_record && !row[0].value.is_null()) throw_unsupported("assigning an expression to a record");
-    frame_.assign_row(step.targets, std::move(row));
-    if (is_record) frame_.variables[step.targets[0].variable_index].has_row = false;
+    frame_.assign_row(target, std::move(row));
+    if (is_record) frame_.variables[target[0].variable_index].has_row = false;
   }
 
   void copy_record(const RoutineStep& step) {
     const std::span target = std::span(step.targets).first(1);
-    const auto source = std::find_if(
-        step.targets.begin() + 1, step.targets.end() - 1, [this](const VariableReference& candidate) {
-          const RoutineValue& variable = frame_.variables[candidate.variable_index];
-          return is_scalar(candidate) ? !variable.fields[0].value.is_null() : variable.has_row;
+    const std::span sources = std::span(step.targets).subspan(1);
+    // The parser cannot tell a variable of a domain or an enum from a record.
+    if (std::ranges::any_of(sources, [this](const VariableReference& source) { return is_scalar(source); }))
+      return assign_expression(step);
+    const auto source =
+        std::find_if(sources.begin(), sources.end() - 1, [this](const VariableReference& candidate) {
+          return frame_.variables[candidate.variable_index].has_row;
         });
-    const RoutineFrame::Row& row = frame_.variables[source->variable_index].fields;
+    RoutineFrame::Row row = frame_.variables[source->variable_index].fields;
     const bool has_row = frame_.variables[source->variable_index].has_row;
     const RoutineFrame::TypeList types = frame_.list_target_types(target);
-    // The row of a trigger is stored without a further conversion.
+    const bool is_result = target[0].variable_index == routine_.get_variable_index(Routine::kResult);
+    // RETURN converts no field to another type, and a trigger none to another modifier.
     const auto has_type = [this](const RoutineField& field, Type type) {
       return function_.record.is_trigger && type.modifier >= 0 ? field.type == type
                                                                : field.type.id == type.id;
     };
-    if (!types.empty() && !row.empty() && !std::ranges::equal(row, types, has_type))
+    if (is_result && !types.empty() && !row.empty() && !std::ranges::equal(row, types, has_type))
       throw_error(sqlstate::kDatatypeMismatch, "the record \"{}\" does not have the types of its target",
                   source->written_name);
-    frame_.assign_row(target, row);
+    if (!is_result && has_row && is_scalar(target[0])) throw_unsupported("assigning a record to a scalar");
+    frame_.assign_row(target, frame_.convert_row(*step.sql, std::move(row), types));
     if (target[0].field.empty()) frame_.variables[target[0].variable_index].has_row = has_row;
   }
 
@@ -398,6 +404,8 @@ class RoutineRunner {
         effects.has_write_after(caller_.body.is_anonymous_block ? fetch_count
                                                                 : count_prefetched_rows(fetch_count)))
       throw_unsupported("leaving a FOR loop over a query whose functions write for the remaining rows");
+    if (rows.get_rows().empty() && !step.is_foreach)
+      frame_.assign_row(step.targets, RoutineFrame::make_row(*prepared.plan, {}));
     set_found(!rows.get_rows().empty());
     return jump;
   }
