@@ -12,12 +12,14 @@
 | A function in the `FROM` of a correlated subquery | Ran for each outer row | The planner knows which operators repeat, and keeps the function's rows |
 | `WITH p AS (SELECT post(id) ...) ... LIMIT 1` | Posted every row | An item with one scan streams |
 | `SELECT post(id) INTO`, and an SQL function | Posted every row | They stop after the first row, unless the statement itself writes |
-| `INSERT (b, a) VALUES (f(), g())`* | Called `f` first | One row is evaluated in the order of the table's columns |
+| `INSERT (b, a) VALUES (currval(...), nextval(...))`, or such a default | Stored the previous row's ID | Volatile defaults join the values, and one row has the order of the table's columns |
+| An Execute with a row limit | Committed the writes of all rows | The writer stops a query at the last fetched row |
 
 **Cause.** Each rewrite had its own idea of volatility, or none, and none could see into a subquery.
 
 **Not exact.** Operators push their rows, so a `WITH` item with several scans and the query of a `FOR` loop cannot pause. They are computed completely.
 A `WITH` item defers its error until a scan reaches it. Both get 0A000 if a function has written for a row that PostgreSQL would not have computed.
+Inside a block, a portal's execution on the snapshot still computes all rows. If a later statement reads the writes of unfetched ones, the commit gets 40001.
 Running an item on a coroutine was rejected: frames and meters are stacks.
 
 **Wrong guesses,** corrected by PostgreSQL 15. `EXECUTE ... INTO` runs its query to the end. A `FOR` loop fetches 10 rows and then 50 at a time, but single rows in a `DO` outside a block.

@@ -105,3 +105,18 @@ def test_inserts_follow_the_bounds_while_partitions_change(partitions, shared_cl
         row_count = sum(future.result() for future in futures)
         counts = connection.execute("SELECT count(*), count(DISTINCT id) FROM sample").fetchone()
         assert counts == (row_count, row_count)
+
+
+def test_copy_pads_characters_for_the_expressions_of_a_partition(comparison):
+    comparison.run_setup(
+        "CREATE TABLE sample (day int, bic char(11), trace uuid DEFAULT gen_random_uuid()) "
+        "PARTITION BY RANGE (day)",
+        "CREATE TABLE sample_1 PARTITION OF sample FOR VALUES FROM (1) TO (2)",
+        "CREATE TABLE sample_2 PARTITION OF sample FOR VALUES FROM (2) TO (3)",
+        "CREATE UNIQUE INDEX ON sample_1 (day) WHERE bic LIKE '%   '",
+        "ALTER TABLE sample_2 ADD CHECK (bic NOT LIKE '% ')",
+    )
+    for day in (1, 1, 2):
+        comparison.compare_statement("COPY sample (day, bic) FROM STDIN", copy_data=b"%d\tBKCHCNBJ\n" % day)
+    comparison.run_setup("DELETE FROM sample RETURNING day, bic", "DROP TABLE sample")
+    comparison.assert_no_difference(minimum_success_count=8)

@@ -190,5 +190,19 @@ TEST_F(StoredCallTest, LargeArgumentsAreStoredAndReadable) {
   EXPECT_EQ(fetch_value("SELECT count(*) FROM entries WHERE md5(note) = digest"), std::to_string(row_count));
 }
 
+TEST_F(StoredCallTest, RowsThatAreNotFetchedCommitNoWrite) {
+  const Bytes query = make_parse("SELECT post(1) > 0 FROM generate_series(1, 5)") + make_bind();
+  EXPECT_EQ(client_->exchange_messages(query + make_execute("", 1) + make_sync()), "1 2 D(t) s Z(I)");
+  EXPECT_EQ(fetch_value("SELECT count(*) FROM entries"), "1");
+  ASSERT_EQ(client_->run_query("BEGIN"), "C(BEGIN) Z(T)");
+  EXPECT_EQ(client_->exchange_messages(query + make_execute("", 1) + make_sync()), "1 2 D(t) s Z(T)");
+  EXPECT_EQ(client_->exchange_messages(make_execute("", 1) + make_sync()), "D(t) s Z(T)");
+  EXPECT_EQ(client_->run_query("COMMIT"), "C(COMMIT) Z(I)");
+  EXPECT_EQ(fetch_value("SELECT count(*) FROM entries"), "3");
+  EXPECT_EQ(client_->exchange_messages(query + make_execute("", 2) + make_execute("", 9) + make_sync()),
+            "1 2 D(t) D(t) s D(t) D(t) D(t) C(SELECT 3) Z(I)");
+  EXPECT_EQ(fetch_value("SELECT count(*) FROM entries"), "8");
+}
+
 }  // namespace
 }  // namespace redoguard

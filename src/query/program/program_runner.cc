@@ -142,9 +142,10 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
       messages_.clear();
     }
     check_message_size(messages_.size());
-    if (is_at_row_limit() && stops_at_row_limit()) {
-      throw StatementStopped{ProgramStatus::kCompleted};
-    }
+    if (!is_at_row_limit()) return;
+    if (stops_at_row_limit()) throw StatementStopped{ProgramStatus::kCompleted};
+    // The functions of a query must not write for the rows that the client has not fetched.
+    needs_rows = statement_.action == StatementAction::kVerifyError || sql::has_own_write(plan_);
   }
 
   void check_for_interrupt() override {

@@ -31,3 +31,15 @@ SELECT EXISTS (SELECT nextval('calls') FROM numbers)
 SELECT CASE nextval('calls') WHEN 0 THEN 'none' WHEN 3 THEN 'once' END
 SELECT coalesce(nextval('calls'), nextval('calls')), greatest(nextval('calls'), nextval('calls'))
 SELECT currval('calls')
+-- A row's values and defaults are evaluated in PostgreSQL's order.
+CREATE SEQUENCE ids
+CREATE TABLE entries (id bigint PRIMARY KEY, root_id bigint, reference text DEFAULT 'P' || currval('ids'))
+INSERT INTO entries (root_id, id) VALUES (currval('ids'), nextval('ids'))
+INSERT INTO entries (id) VALUES (nextval('ids'))
+INSERT INTO entries (id, reference) VALUES (nextval('ids'), DEFAULT)
+INSERT INTO entries (root_id, id) VALUES (currval('ids'), nextval('ids')), (currval('ids'), nextval('ids'))
+INSERT INTO entries (reference, id) VALUES (DEFAULT, nextval('ids')), ('given', nextval('ids'))
+INSERT INTO entries (id) SELECT nextval('ids') FROM numbers
+INSERT INTO entries (id) SELECT nextval('ids') FROM entries WHERE id < 4
+MERGE INTO entries USING numbers ON id = -n WHEN NOT MATCHED THEN INSERT (root_id, id) VALUES (currval('ids'), nextval('ids'))
+SELECT * FROM entries

@@ -424,8 +424,9 @@ void read_copied_columns(Execution& execution, const InsertPlan& insert, ByteSpa
   for (const size_t index : insert.target_columns) {
     const Type type = table.columns[index].type;
     row[index] = take_stored_value(type.id, batch, buffers.row_arena, &buffers.large_values);
-    // A batch omits the padding of char(n), which only an expression can observe.
-    if (type.id == TypeId::kChar && table.has_row_expressions && !row[index].is_null())
+    // A batch omits the padding of char(n), which only an expression can observe. A partition has its own.
+    if (type.id == TypeId::kChar && (table.has_row_expressions || table.partition_key) &&
+        !row[index].is_null())
       row[index] = pad_characters(row[index].get_bytes(), type.modifier, buffers.row_arena);
   }
 }

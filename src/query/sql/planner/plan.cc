@@ -223,6 +223,11 @@ size_t get_own_memory_size(const Plan& plan) {
   return size;
 }
 
+bool has_own_write(const Plan& plan) {
+  return !std::holds_alternative<QueryPlan>(plan.body->operation) || !plan.body->writes.empty() ||
+         plan.body->created_table;
+}
+
 bool is_key_lookup(const Plan& plan) {
   return plan.kind == StatementKind::kSelect && can_precompute(plan) &&
          find_only_source(*plan.body)->is_single_key;

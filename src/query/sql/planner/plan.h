@@ -67,6 +67,8 @@ using PlanPointer = std::shared_ptr<const Plan>;
 [[nodiscard]] size_t get_index_count(const Plan& plan);
 // Plan::memory_size without the tables, which other plans share.
 [[nodiscard]] size_t get_own_memory_size(const Plan& plan);
+// False for a query, although its functions may write.
+[[nodiscard]] bool has_own_write(const Plan& plan);
 // Whether `plan` is a SELECT of at most one row by its whole key.
 [[nodiscard]] bool is_key_lookup(const Plan& plan);
 // Whether `plan` has call arguments, and reads the parameter at `index` only to compute them.

@@ -48,25 +48,79 @@ void plan_defaults(Planner& planner, InsertPlan& insert) {
   }
 }
 
-// PostgreSQL evaluates the values and the defaults of a single row in the order of the table's columns.
-void order_volatile_values(InsertPlan& insert) {
-  std::vector<std::optional<Expression>>& values = insert.rows[0];
-  if (std::ranges::none_of(values, [](const auto& value) { return value && has_side_effects(*value); }))
-    return;
+bool has_volatile_value(const std::vector<std::optional<Expression>>& row) {
+  return std::ranges::any_of(row, [](const auto& value) { return value && has_side_effects(*value); });
+}
+
+// Adds the volatile defaults to the rows of `insert`, whose values are evaluated from left to right.
+void inline_volatile_defaults(InsertPlan& insert) {
   const std::vector<Column>& columns = insert.target.table->columns;
-  std::vector<std::optional<Expression>> ordered_values(columns.size());
-  for (size_t position = 0; position < values.size(); ++position)
-    ordered_values[insert.target_columns[position]] = std::move(values[position]);
-  insert.target_columns.clear();
+  std::vector<bool> is_listed(columns.size());
+  for (const size_t index : insert.target_columns) is_listed[index] = true;
   for (size_t index = 0; index < columns.size(); ++index) {
-    insert.target_columns.push_back(index);
-    if (!ordered_values[index]) ordered_values[index] = columns[index].default_value;
+    if (!is_listed[index] && has_side_effects(columns[index].default_value))
+      insert.target_columns.push_back(index);
   }
-  values = std::move(ordered_values);
+  for (std::vector<std::optional<Expression>>& row : insert.rows) {
+    row.resize(insert.target_columns.size());
+    for (size_t position = 0; position < row.size(); ++position) {
+      if (row[position]) continue;
+      row[position] = columns[insert.target_columns[position]].default_value;
+      add_current_cost(measure_expression(*row[position]));
+    }
+  }
+}
+
+// PostgreSQL evaluates the values and defaults of a single row in the order of the table's columns. Several
+// rows have the order of the text, and then the omitted columns.
+void order_volatile_values(InsertPlan& insert) {
+  if (std::ranges::none_of(insert.rows, has_volatile_value)) return;
+  inline_volatile_defaults(insert);
+  if (insert.rows.size() > 1) return;
+  std::map<size_t, std::optional<Expression>> values;
+  for (size_t position = 0; position < insert.target_columns.size(); ++position)
+    values[insert.target_columns[position]] = std::move(insert.rows[0][position]);
+  for (size_t position = 0; auto& [index, value] : values) {
+    insert.target_columns[position] = index;
+    insert.rows[0][position++] = std::move(value);
+  }
+}
+
+std::vector<Expression*> list_row_values(InsertPlan& insert) {
+  std::vector<Expression*> values;
+  for (std::optional<Expression>& value : insert.rows[0]) {
+    if (value) values.push_back(&*value);
+  }
+  return values;
+}
+
+// Computes `values`, which are prepared, for each row of `plan_rows` before the first row changes, and
+// replaces each by a reference to its register in `results`. `saved` has the other registers that the write
+// reads.
+PlanNode plan_write_input(Planner& planner, std::span<Expression* const> values, RegisterRange results,
+                          RegisterSet saved,
+                          absl::FunctionRef<PlanNode(const RegisterSet& required)> plan_rows) {
+  ProjectNode projection{.first_register = results.begin};
+  RegisterSet required = saved;
+  for (Expression* value : values) {
+    const size_t index = results.begin + projection.values.size();
+    add_registers(*value, required);
+    saved.insert(index);
+    projection.values.push_back(
+        std::exchange(*value, make_reference(ExpressionKind::kColumn, value->type, index)));
+  }
+  std::erase_if(required, [results](size_t index) { return results.contains(index); });
+  PlanNode node = planner.make_node(std::move(projection), plan_rows(required));
+  return planner.make_node(MaterializeNode{{saved.begin(), saved.end()}}, std::move(node));
 }
 
 void plan_insert(Planner& planner, InsertPlan& insert, std::optional<Query>& query) {
-  if (!query && insert.rows.size() == 1) order_volatile_values(insert);
+  // The query must not see the inserted rows.
+  const bool is_materialized = query && planner.table_use_counts[insert.target.table_index] > 1;
+  // A default such as currval must follow the calls of its own row.
+  const bool materializes_values = is_materialized && query->is_volatile;
+  if (materializes_values) inline_volatile_defaults(insert);
+  if (!query) order_volatile_values(insert);
   for (auto& [index, value] : insert.conflict_update.assignments) prepare_value(planner, value);
   for (Expression& expression : insert.target.returning) prepare_value(planner, expression);
   for (auto& row : insert.rows) {
@@ -80,32 +134,19 @@ void plan_insert(Planner& planner, InsertPlan& insert, std::optional<Query>& que
   if (insert.conflict_update.assigns_partition_key) planner.plan.is_simple = false;
   if (!query) return;
   planner.plan.is_simple = false;
+  if (materializes_values) {
+    const std::vector<Expression*> values = list_row_values(insert);
+    insert.input =
+        plan_write_input(planner, values, planner.binder.allocate_registers(values.size()), {},
+                         [&](const RegisterSet& required) { return plan_query(planner, *query, required); });
+    return;
+  }
   RegisterSet outputs;
   for (const std::optional<Expression>& value : insert.rows[0]) add_registers(*value, outputs);
   insert.input = plan_query(planner, *query, outputs);
-  // The query must not see the inserted rows.
-  if (planner.table_use_counts[insert.target.table_index] > 1)
+  if (is_materialized)
     insert.input =
         planner.make_node(MaterializeNode{{outputs.begin(), outputs.end()}}, std::move(*insert.input));
-}
-
-// Computes `values`, which are prepared, for each row of `query` before the first row changes, and replaces
-// each by a reference to its register in `results`. `saved` has the other registers that the write reads.
-PlanNode plan_write_input(Planner& planner, Query& query, std::span<Expression* const> values,
-                          RegisterRange results, RegisterSet saved) {
-  ProjectNode projection{.first_register = results.begin};
-  RegisterSet required = saved;
-  for (Expression* value : values) {
-    const size_t index = results.begin + projection.values.size();
-    add_registers(*value, required);
-    saved.insert(index);
-    projection.values.push_back(
-        std::exchange(*value, make_reference(ExpressionKind::kColumn, value->type, index)));
-  }
-  std::erase_if(required, [results](size_t index) { return results.contains(index); });
-  PlanNode node =
-      planner.make_node(std::move(projection), plan_from_clause(planner, query, std::move(required)).root);
-  return planner.make_node(MaterializeNode{{saved.begin(), saved.end()}}, std::move(node));
 }
 
 void plan_modified_rows(Planner& planner, ModifyPlan& modify, Query& query) {
@@ -117,18 +158,16 @@ void plan_modified_rows(Planner& planner, ModifyPlan& modify, Query& query) {
   std::vector<Expression*> values;
   for (size_t position = 0; modify.update && position < modify.update->assignments.size(); ++position)
     values.push_back(&modify.update->assignments[position].second);
-  modify.input = plan_write_input(planner, query, values, planner.binder.allocate_registers(values.size()),
-                                  std::move(saved));
+  modify.input = plan_write_input(
+      planner, values, planner.binder.allocate_registers(values.size()), std::move(saved),
+      [&](const RegisterSet& required) { return plan_from_clause(planner, query, required).root; });
 }
 
 std::vector<Expression*> list_action_values(MergeAction& action) {
+  if (action.insert) return list_row_values(*action.insert);
   std::vector<Expression*> values;
   if (action.update) {
     for (auto& [column_index, value] : action.update->assignments) values.push_back(&value);
-  } else if (action.insert) {
-    for (std::optional<Expression>& value : action.insert->rows[0]) {
-      if (value) values.push_back(&*value);
-    }
   }
   return values;
 }
@@ -162,7 +201,10 @@ void plan_merge(Planner& planner, ModifyPlan& merge, Query& query) {
   if (planner.body.tables[merge.target.table_index].retains_changed_rows)
     throw_unsupported("MERGE with a WITH query that writes, and another use of its target table");
   size_t value_count = 1;
-  for (MergeAction& action : merge.merge_actions) value_count += list_action_values(action).size();
+  for (MergeAction& action : merge.merge_actions) {
+    if (action.insert) order_volatile_values(*action.insert);
+    value_count += list_action_values(action).size();
+  }
   const RegisterRange results = planner.binder.allocate_registers(value_count);
   merge.action_register = results.begin;
   Expression action_choice = plan_action_choice(planner, merge);
@@ -182,7 +224,9 @@ void plan_merge(Planner& planner, ModifyPlan& merge, Query& query) {
     }
     if (action.insert) plan_defaults(planner, *action.insert);
   }
-  merge.input = plan_write_input(planner, query, values, results, {merge.row_key_register});
+  merge.input = plan_write_input(
+      planner, values, results, {merge.row_key_register},
+      [&](const RegisterSet& required) { return plan_from_clause(planner, query, required).root; });
 }
 
 void plan_modification(Planner& planner, ModifyPlan& modify, Query& query) {

@@ -171,11 +171,6 @@ void check_visibility(const Execution& caller, const Plan& plan, bool is_volatil
 
 }  // namespace
 
-bool has_own_write(const Plan& plan) {
-  return !std::holds_alternative<QueryPlan>(plan.body->operation) || !plan.body->writes.empty() ||
-         plan.body->created_table;
-}
-
 RoutineFrame::RoutineFrame(Execution& caller, const StoredFunction& function,
                            std::span<const Value> arguments)
     : variables(function.routine.variables.size()),

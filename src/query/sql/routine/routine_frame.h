@@ -103,9 +103,6 @@ class RoutineFrame {
   MemoryCharge charge_{get_work_memory_budget()};
 };
 
-// False for a query, although its functions may write.
-[[nodiscard]] bool has_own_write(const Plan& plan);
-
 // Calls `write_row` for each row of the result: exactly once, unless the function returns a set.
 void run_function(Execution& caller, const StoredFunction& function, std::span<const Value> arguments,
                   absl::FunctionRef<void(std::span<const Value>)> write_row);
