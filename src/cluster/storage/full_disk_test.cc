@@ -37,7 +37,8 @@ TEST_F(FullDiskTest, PagesOfAcceptedRedoAreWrittenAfterAnotherProgramFillsTheDis
   const Result<EmptyResponse> response = site.send_request(make_page_write(page_ids, 1));
   set_free_size(kGibibyte);
   ASSERT_TRUE(site.send_request(make_page_write(page_ids, 1)));
-  if (!response) GTEST_SKIP() << "expected failure: " << response.error().message;
+  ASSERT_FALSE(response) << "the known issue is fixed";
+  GTEST_SKIP() << "expected failure: " << response.error().message;
 }
 
 TEST_F(FullDiskTest, FullPageScnLogDoesNotRefuseWritesOfExistingPages) {

@@ -78,8 +78,8 @@ TEST_F(LargeTransactionTest, PaymentOnAPageOfALargeDeleteDoesNotWaitForIt) {
   finish_queries();
   ASSERT_EQ(get_result(delete_id)->outcome, CommitOutcome::kCommitted);
   ASSERT_EQ(get_result(payment_id)->outcome, CommitOutcome::kCommitted);
-  if (get_result(payment_id)->scn > get_result(delete_id)->scn)
-    GTEST_SKIP() << "expected failure: the payment on another row has waited for the DELETE";
+  ASSERT_GT(get_result(payment_id)->scn, get_result(delete_id)->scn) << "the known issue is fixed";
+  GTEST_SKIP() << "expected failure: the payment on another row has waited for the DELETE";
 }
 
 TEST_F(LargeTransactionTest, SchemaChangeIsNotStarvedByLocalSlicedRuns) {

@@ -140,8 +140,8 @@ TEST_F(EtcdStoreTest, TargetRepeatsTheElectionThatTheNearestMemberHasLost) {
 TEST_F(EtcdStoreTest, IgnoredElectionRequestIsRepeated) {
   ignores_elections_ = true;
   prefer_leader_site("c");
-  if (!run_until([&] { return election_count_ > 1; }, 2s))
-    GTEST_SKIP() << "expected failure: election_count=" << election_count_;
+  ASSERT_FALSE(run_until([&] { return election_count_ > 1; }, 2s)) << "the known issue is fixed";
+  GTEST_SKIP() << "expected failure: election_count=" << election_count_;
 }
 
 TEST_F(EtcdStoreTest, LateStatusOfAFormerTargetMovesNoLeader) {

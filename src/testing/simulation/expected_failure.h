@@ -14,7 +14,7 @@ inline void check_known_commit_gap(Duration commit_gap, Duration limit) {
     throw Violation("{}commit_gap_ms={} limit_ms={}", kExpectedFailurePrefix, commit_gap / 1ms, limit / 1ms);
 }
 
-// Skips the test if a seed ends with an expected failure. Any other failure fails the test.
+// Skips the test if a seed ends with an expected failure. Any other failure, or none, fails the test.
 inline void check_scenario_with_expected_failure(const ScenarioScript& script,
                                                  const SimulationOptions& options) {
   const auto run_script = [&](Scenario& scenario) {
@@ -30,7 +30,8 @@ inline void check_scenario_with_expected_failure(const ScenarioScript& script,
     }
     return true;
   });
-  if (!expected_failures.empty()) GTEST_SKIP() << expected_failures;
+  ASSERT_NE(expected_failures, "") << "no seed shows the known issue any more";
+  GTEST_SKIP() << expected_failures;
 }
 
 // Returns the time until a new transaction commits, or at least `timeout` if none does.
