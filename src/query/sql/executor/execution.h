@@ -123,7 +123,8 @@ class Execution : public WorkMeter {
   RoleId role_id = context.role_id;   // Inside a function with SECURITY DEFINER, its owner.
   bool is_in_trial = false;           // Its writes and notices will be discarded.
   bool is_firing_trigger = false;
-  bool has_finished_writes = false;  // It only fires the AFTER triggers of its plan.
+  bool is_calling_stable_function = false;  // Valid while a statement of a routine runs for it.
+  bool has_finished_writes = false;         // It only fires the AFTER triggers of its plan.
   // While it calls a routine: the values and variables of that call and of all enclosing ones.
   size_t call_memory_size = 0;
   QueryState* query = nullptr;  // These two are nullptr in a simple plan.

@@ -46,6 +46,7 @@ struct OperatorRun {
 // In source_operators.cc.
 bool produce_rows(const OperatorRun& run, const ValuesNode& values);
 bool produce_rows(const OperatorRun& run, const TableScanNode& scan);
+bool produce_table_rows(const OperatorRun& run, const TableScanNode& scan);  // It has no partitions.
 bool produce_rows(const OperatorRun& run, const ReplicationScanNode& scan);
 bool produce_rows(const OperatorRun& run, const SystemScanNode& scan);
 bool produce_rows(const OperatorRun& run, const FunctionScanNode& scan);

@@ -167,7 +167,7 @@ bool produce_partition_rows(const OperatorRun& run, const TableScanNode& scan) {
     source.reads_key = planned.reads_key || !has_parent_key;
     if (execution.body.explain_mode == ExplainMode::kAnalyze)
       state.scanned_names.insert(partition->get_local_name());
-    return produce_rows(OperatorRun{execution, run.node, consume_row}, *state.scan);
+    return produce_table_rows(OperatorRun{execution, run.node, consume_row}, *state.scan);
   });
 }
 

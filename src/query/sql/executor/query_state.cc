@@ -1,6 +1,7 @@
 #include "query/sql/executor/query_state.h"
 
 #include "query/sql/executor/advisory_locks.h"
+#include "query/sql/executor/hidden_changes.h"
 #include "query/sql/executor/shared_rows.h"
 #include "query/sql/routine/routine_frame.h"
 
@@ -23,9 +24,24 @@ void ChangedRows::record_row(Execution& execution, ByteSpan key, std::span<const
   memory_.enforce_limits();
 }
 
+bool ChangedRows::visit_rows(Execution& execution, const RowSource& source,
+                             absl::FunctionRef<bool(ByteSpan key, ByteSpan row)> visit_row) const {
+  auto begin = rows_.begin();
+  auto end = rows_.end();
+  if (source.is_single_key && begin != end) {
+    if (!encode_first_key(execution, source)) return true;
+    std::tie(begin, end) = rows_.equal_range(execution.get_key_buffer());
+  }
+  return std::all_of(begin, end, [&](const auto& entry) {
+    execution.start_row();
+    return visit_row(entry.first, entry.second);
+  });
+}
+
 QueryState::QueryState(Execution& execution)
     : write_rows(execution.body.writes.size()),
       shared_rows(execution.body.shared_queries.size()),
+      finished_scan_counts(execution.body.tables.size()),
       statistics(execution.body.explain_mode == ExplainMode::kAnalyze ? execution.body.node_count : 0),
       execution_(execution),
       states_(execution.body.node_count + execution.body.subqueries.size()) {

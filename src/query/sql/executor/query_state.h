@@ -9,6 +9,7 @@
 
 namespace redoguard::sql {
 
+class HiddenChanges;
 class SharedRows;
 
 // What an operator or a subquery keeps between its runs.
@@ -27,6 +28,10 @@ class ChangedRows {
   // `row` is empty if the key was absent. Only the first call for a key counts.
   void record_row(Execution& execution, ByteSpan key, std::span<const Value> row);
   [[nodiscard]] const auto& get_rows() const { return rows_; }
+  // Visits at least the rows whose keys `source` selects, until `visit_row` returns false. Returns false
+  // then.
+  bool visit_rows(Execution& execution, const RowSource& source,
+                  absl::FunctionRef<bool(ByteSpan key, ByteSpan row)> visit_row) const;
 
  private:
   WorkMemory memory_{"a statement that reads the table that it changes"};
@@ -80,6 +85,8 @@ class QueryState final : ExternalEvaluator {
   std::vector<std::unique_ptr<SharedRows>> shared_rows;  // Per PlanBody::shared_queries.
   // Of the statements that write and that its routines have started, at any depth.
   uint64_t nested_write_count = 0;
+  std::map<uint64_t, std::unique_ptr<HiddenChanges>> hidden_changes;  // By the stamp of the tree.
+  absl::InlinedVector<size_t, 2> finished_scan_counts;                // Per PlanBody::tables.
   std::map<size_t, const RowBuffer*> working_tables;
   std::vector<OperatorStatistics> statistics;  // Per operator, for EXPLAIN ANALYZE.
 

@@ -1,7 +1,7 @@
 #include <algorithm>
 
+#include "query/sql/executor/hidden_changes.h"
 #include "query/sql/executor/key_combinations.h"
-#include "query/sql/executor/query_state.h"
 #include "query/sql/executor/value_prefetcher.h"
 #include "query/sql/table/index_entry.h"
 #include "query/sql/table/row_codec.h"
@@ -53,7 +53,8 @@ class RowScanner {
         visit_row_(visit_row),
         row_(buffers_.row.data() + source.first_register),
         changes_(execution.query != nullptr ? execution.query->find_changed_rows(source.table_index)
-                                            : nullptr) {}
+                                            : nullptr),
+        hidden_changes_(find_hidden_changes(execution, table_)) {}
 
   void scan_table() {
     if (source_.is_single_key && execution_.precomputed_key) {
@@ -262,6 +263,7 @@ class RowScanner {
 
   bool visit_loaded_row(ByteSpan key) {
     if (changes_ != nullptr && changes_->get_rows().contains(key)) return true;
+    if (hidden_changes_ != nullptr && !hidden_changes_->restore_row(execution_, source_, key)) return true;
     return !execution_.satisfies_condition(source_.filter) || visit_row_(key);
   }
 
@@ -272,6 +274,7 @@ class RowScanner {
   absl::FunctionRef<bool(ByteSpan)> visit_row_;
   Value* row_;
   const ChangedRows* changes_;  // The scan skips these rows.
+  const HiddenChanges* hidden_changes_;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "query/sql/executor/hidden_changes.h"
 #include "query/sql/executor/operators.h"
 #include "query/sql/executor/partition_scan.h"
 #include "query/sql/types/numeric.h"
@@ -15,28 +16,41 @@ struct SystemScanState final : OperatorState {
   std::optional<RowBuffer> rows;
 };
 
+bool yield_loaded_row(const OperatorRun& run, const TableScanNode& scan, ByteSpan key) {
+  if (scan.row_key_register) run.execution.buffers.row[*scan.row_key_register] = Value::make_bytes(key);
+  return run.consume_row();
+}
+
 // Yields the previous versions of the rows that the scan has skipped.
-bool yield_changed_rows(const OperatorRun& run, const TableScanNode& scan, const ChangedRows& changes) {
+bool yield_changed_rows(const OperatorRun& run, const TableScanNode& scan) {
   Execution& execution = run.execution;
   const RowSource& source = scan.source;
-  auto begin = changes.get_rows().begin();
-  auto end = changes.get_rows().end();
-  if (source.is_single_key && begin != end) {
-    if (!encode_first_key(execution, source)) return true;
-    std::tie(begin, end) = changes.get_rows().equal_range(execution.get_key_buffer());
-  }
-  for (; begin != end; ++begin) {
-    execution.start_row();
-    ByteSpan row = begin->second;
-    if (row.empty()) continue;
+  const ChangedRows* changes =
+      execution.query != nullptr ? execution.query->find_changed_rows(source.table_index) : nullptr;
+  const auto yield_own_row = [&](ByteSpan key, ByteSpan row) {
+    if (row.empty()) return true;
     load_registers(execution,
                    RegisterRange{source.first_register, source.first_register + source.table->columns.size()},
                    row);
-    if (scan.row_key_register)
-      execution.buffers.row[*scan.row_key_register] = Value::make_bytes(begin->first);
-    if (execution.satisfies_condition(scan.complete_filter) && !run.consume_row()) return false;
-  }
-  return true;
+    return !execution.satisfies_condition(scan.complete_filter) || yield_loaded_row(run, scan, key);
+  };
+  if (changes != nullptr && !changes->visit_rows(execution, source, yield_own_row)) return false;
+  const HiddenChanges* hidden = find_hidden_changes(execution, *source.table);
+  return hidden == nullptr || hidden->visit_moved_rows(execution, source, [&](ByteSpan key) {
+    return !execution.satisfies_condition(scan.complete_filter) || yield_loaded_row(run, scan, key);
+  });
+}
+
+// The rows that the scan can no longer find follow the others, so they would be out of order.
+void check_scan_order(Execution& execution, const TableScanNode& scan) {
+  const HiddenChanges* hidden = find_hidden_changes(execution, *scan.source.table);
+  const auto is_rejected = [&](ByteSpan /*key*/) {
+    return !execution.satisfies_condition(scan.complete_filter);
+  };
+  if (hidden == nullptr || hidden->visit_moved_rows(execution, scan.source, is_rejected)) return;
+  throw_unsupported(fmt::format(
+      "reading \"{}\" in the order of a key after a function of the statement has changed that key",
+      scan.source.table->get_local_name()));
 }
 
 // The state of one set-returning function for one input row. Its arguments outlive it.
@@ -114,16 +128,18 @@ bool produce_rows(const OperatorRun& run, const ValuesNode& values) {
 }
 
 bool produce_rows(const OperatorRun& run, const TableScanNode& scan) {
-  if (scan.source.table->partition_key) return produce_partition_rows(run, scan);
-  Execution& execution = run.execution;
-  const ChangedRows* changes =
-      execution.query != nullptr ? execution.query->find_changed_rows(scan.source.table_index) : nullptr;
+  const bool needs_more_rows =
+      scan.source.table->partition_key ? produce_partition_rows(run, scan) : produce_table_rows(run, scan);
+  if (run.execution.query != nullptr) ++run.execution.query->finished_scan_counts[scan.source.table_index];
+  return needs_more_rows;
+}
+
+bool produce_table_rows(const OperatorRun& run, const TableScanNode& scan) {
+  if (scan.is_ordered) check_scan_order(run.execution, scan);
   bool needs_more_rows = true;
-  scan_rows(execution, scan.source, [&](ByteSpan key) {
-    if (scan.row_key_register) execution.buffers.row[*scan.row_key_register] = Value::make_bytes(key);
-    return needs_more_rows = run.consume_row();
-  });
-  return needs_more_rows && (changes == nullptr || yield_changed_rows(run, scan, *changes));
+  scan_rows(run.execution, scan.source,
+            [&](ByteSpan key) { return needs_more_rows = yield_loaded_row(run, scan, key); });
+  return needs_more_rows && yield_changed_rows(run, scan);
 }
 
 bool produce_rows(const OperatorRun& run, const ReplicationScanNode& scan) {

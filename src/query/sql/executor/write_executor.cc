@@ -1,6 +1,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "query/sql/catalog/partition_store.h"
+#include "query/sql/executor/hidden_changes.h"
 #include "query/sql/executor/operators.h"
 #include "query/sql/executor/partition_scan.h"
 #include "query/sql/executor/trigger_executor.h"
@@ -81,7 +82,8 @@ class RowWriter {
         move_row_(move_row),
         sink_(sink),
         row_(buffers_.row.data() + target.first_register),
-        changes_(execution.query != nullptr ? execution.query->find_changed_rows(table_index) : nullptr) {}
+        changes_(execution.query != nullptr ? execution.query->find_changed_rows(table_index) : nullptr),
+        hidden_changes_(open_hidden_changes(execution, table)) {}
 
   // Loads the row with `key` into the registers of the target. Returns false if there is none.
   bool find_row(ByteSpan key) {
@@ -121,7 +123,7 @@ class RowWriter {
       return resolve_conflict(insert, key, row);
     }
     execution_.record_row_lock(table_, key, LockStrength::kUpdate);
-    if (changes_ != nullptr) changes_->record_row(execution_, key, {});
+    record_previous_row(key, nullptr, RowMovement::kNone);
     record_affected_key(insert, key);
     if (!row.index_entries.empty()) insert_entries(row.index_entries, key, stored_value);
     if (!table_.foreign_keys.empty()) {
@@ -138,7 +140,8 @@ class RowWriter {
   // Inserts those first `rows` that continue the last inserted one in key order, and returns their number.
   size_t append_rows(const InsertPlan& insert, std::span<const Entry> rows) {
     if (rows.empty() || table_.key_columns.empty() || !table_.indexes.empty() || target_.returns_rows ||
-        !table_.foreign_keys.empty() || insert.conflict_action == ConflictAction::kUpdate) {
+        !hidden_changes_.empty() || !table_.foreign_keys.empty() ||
+        insert.conflict_action == ConflictAction::kUpdate) {
       return 0;
     }
     const size_t count = buffers_.store.append_rows(table_.tree, rows, [this](ByteSpan value) {
@@ -177,9 +180,13 @@ class RowWriter {
     const ByteSpan old_key = key;
     if (!update.indexes.empty()) encode_changed_entries(update, old_key);
     const bool keeps_key = !update.assigns_key || buffers_.new_key == key;
-    if (changes_ != nullptr) {
-      changes_->record_row(execution_, key, {row_, table_.columns.size()});
-      if (!keeps_key) changes_->record_row(execution_, buffers_.new_key, {});
+    if (changes_ != nullptr || !hidden_changes_.empty()) {
+      const bool keeps_entries = update.indexes.empty() || buffers_.old_entries == buffers_.new_entries;
+      record_previous_row(key, row_,
+                          !keeps_key      ? RowMovement::kInTable
+                          : keeps_entries ? RowMovement::kNone
+                                          : RowMovement::kInIndex);
+      if (!keeps_key) record_previous_row(buffers_.new_key, nullptr, RowMovement::kNone);
     }
     annotate_old_row(!keeps_key);
     const ByteSpan value = encode_updated_value(update, new_row, keeps_key);
@@ -232,8 +239,15 @@ class RowWriter {
         "the row to be changed was already modified by an operation triggered by the current command");
   }
 
+  // For the statements that must not see this write. `row` is nullptr if `key` was absent.
+  void record_previous_row(ByteSpan key, const Value* row, RowMovement movement) {
+    const std::span values(row, row != nullptr ? table_.columns.size() : 0);
+    if (changes_ != nullptr) changes_->record_row(execution_, key, values);
+    for (HiddenChanges* changes : hidden_changes_) changes->record_row(execution_, key, values, movement);
+  }
+
   void erase_row(ByteSpan key) {
-    if (changes_ != nullptr) changes_->record_row(execution_, key, {row_, table_.columns.size()});
+    record_previous_row(key, row_, RowMovement::kInTable);
     buffers_.old_entries.clear();
     for (const Index& index : table_.indexes)
       append_index_entry(table_, index, row_, key, buffers_.old_entries);
@@ -400,6 +414,7 @@ class RowWriter {
   RowSink& sink_;
   Value* row_;
   ChangedRows* changes_;
+  std::vector<HiddenChanges*> hidden_changes_;
   std::unique_ptr<KeyTable> affected_keys_;
   uint64_t row_count_ = 0;
 };

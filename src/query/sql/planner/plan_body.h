@@ -104,6 +104,8 @@ struct PlanTable {
   // The statement reads it after changing it, and must then see the previous versions of the changed rows.
   bool retains_changed_rows = false;
   bool is_read = false;  // Other than as the target of a write.
+  // Only if a function of the statement writes: how often it is scanned, or SIZE_MAX for a repeated scan.
+  size_t scan_count = 0;
 };
 
 enum class ExplainMode : uint8_t { kNone, kPlan, kAnalyze };
@@ -158,6 +160,7 @@ struct PlanBody {
   std::optional<CreatedTable> created_table;
   std::vector<EnumType> enum_types;  // Those that it may pass to a routine, or return to one.
   bool is_anonymous_block = false;
+  bool has_stable_reader = false;  // It calls a function that is not volatile and may read a table.
   // A function has gained an effect since the session classified the statement.
   bool has_unexpected_effect = false;
   size_t register_count = 0;

@@ -15,9 +15,10 @@ using SavedRegisters = std::vector<size_t>;
 struct TableScanNode {
   RowSource source;
   std::optional<size_t> row_key_register;
-  // Only if the statement reads the table after changing it: the filter with its key conditions, for the
+  // Only if it can follow a change that it must not see: the filter with its key conditions, for the
   // previous versions of the changed rows.
   std::optional<Expression> complete_filter;
+  bool is_ordered = false;  // The plan relies on the order of its rows.
 };
 
 struct ReplicationScanNode {

@@ -210,8 +210,10 @@ void Planner::finish_planning() {
   }
   if (!binder.functions.empty() || binder.is_in_routine()) body.enum_types = binder.get_enum_types();
   if (!binder.functions.empty() || fires_triggers) {
-    for (const StoredFunction& function : binder.functions)
+    for (const StoredFunction& function : binder.functions) {
       plan.memory_size += 64 * function.record.body.size();
+      body.has_stable_reader |= !function.record.is_volatile && function.routine.may_read_table;
+    }
     body.functions = std::move(binder.functions);
     plan.is_simple = false;
     plan.calls_stored_function = plan.reads_table = true;

@@ -59,11 +59,16 @@ JoinPlan plan_table(Planner& planner, const Source& source, std::vector<Expressi
       is_materialized ? take_conjuncts(conjuncts, has_random_call) : std::vector<Expression>();
   for (const Expression& conjunct : late_conjuncts) add_registers(conjunct, required);
   // The previous versions of changed rows follow the other rows.
-  const bool reads_changed_rows = planner.body.tables[source.table_index].retains_changed_rows;
-  if (reads_changed_rows) scan.complete_filter = join_conjuncts(conjuncts);
+  PlanTable& used = planner.body.tables[source.table_index];
+  const bool reads_changed_rows = used.retains_changed_rows;
+  if (is_materialized && used.scan_count != SIZE_MAX)
+    used.scan_count = planner.is_repeated ? SIZE_MAX : used.scan_count + 1;
+  if (reads_changed_rows || is_materialized || planner.binder.is_in_routine())
+    scan.complete_filter = join_conjuncts(conjuncts);
   TablePath path =
       choose_table_path(source, std::move(conjuncts), reads_changed_rows ? RequestedOrder() : order);
   scan.source = std::move(path.source);
+  scan.is_ordered = path.is_ordered;
   if (scan.source.filter) add_registers(*scan.source.filter, required);
   choose_decoded_columns(required, source.columns, scan.source);
   if (required.contains(*source.row_key_register)) scan.row_key_register = source.row_key_register;

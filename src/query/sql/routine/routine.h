@@ -90,6 +90,7 @@ struct Routine {
   std::vector<RoutineVariable> variables;
   RoutineStep body;
   size_t sql_count = 0;
+  bool may_read_table = false;
   CallEffect effect = CallEffect::kNone;        // Of its own statements.
   std::vector<QualifiedName> called_functions;  // Those that may be stored.
 };

@@ -121,6 +121,8 @@ RoutineSql RoutineBuilder::make_sql(std::string text) {
         node.node_case == PG_QUERY__NODE__NODE_DELETE_STMT ||
         node.node_case == PG_QUERY__NODE__NODE_MERGE_STMT) {
       add_effect(CallEffect::kWrites);
+    } else if (node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR) {
+      routine.may_read_table = true;
     } else if (node.node_case == PG_QUERY__NODE__NODE_PARAM_REF) {
       positional_count = std::max<size_t>(positional_count, node.param_ref->number);
     } else if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && may_be_stored_function(*node.func_call)) {
@@ -151,6 +153,9 @@ Routine parse_routine(std::string_view body, std::string_view language, const Ro
   RoutineBuilder builder(signature);
   builder.routine.body =
       language == "sql" ? parse_sql_body(body, signature, builder) : parse_plpgsql(body, signature, builder);
+  // EXECUTE counts as a write.
+  builder.routine.may_read_table |=
+      !builder.routine.called_functions.empty() || builder.routine.effect >= CallEffect::kWrites;
   return std::move(builder.routine);
 }
 

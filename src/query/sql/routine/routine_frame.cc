@@ -336,6 +336,7 @@ uint64_t RoutineFrame::run_sql(const PreparedSql& prepared, RowVisitor visit_row
     for (const Execution* execution = &caller_; execution != nullptr; execution = execution->caller)
       ++execution->query->nested_write_count;
   }
+  caller_.is_calling_stable_function = !function_.record.is_volatile;
   VisitingSink sink(*prepared.plan, visit_row);
   return caller_.query->get_nested_executor().execute_nested_plan(
       caller_, function_.record.definer_id.value_or(caller_.role_id), *prepared.plan, prepared.parameters,

@@ -1,0 +1,30 @@
+-- A statement and its STABLE functions do not see what its other functions write. A volatile function does.
+CREATE TABLE accounts (id int PRIMARY KEY, balance int, bank int, document text)
+CREATE INDEX ON accounts (bank)
+CREATE TABLE entries (day int, account_id int REFERENCES accounts ON DELETE CASCADE) PARTITION BY RANGE (day)
+CREATE TABLE entries_1 PARTITION OF entries FOR VALUES FROM (0) TO (10)
+CREATE TABLE entries_2 PARTITION OF entries FOR VALUES FROM (10) TO (99)
+CREATE TABLE pending (id int PRIMARY KEY, account_id int)
+INSERT INTO accounts SELECT n, 100, n % 2, repeat(md5(n::text), 900) FROM generate_series(1, 6) n
+INSERT INTO pending VALUES (1, 1), (2, 1), (3, 2), (4, 1)
+CREATE FUNCTION debit(account int) RETURNS int LANGUAGE sql AS 'INSERT INTO entries VALUES (account, account); UPDATE accounts SET balance = balance - 1, document = reverse(document) WHERE id = account RETURNING balance'
+CREATE FUNCTION move(account int) RETURNS int LANGUAGE sql AS 'UPDATE entries SET day = day + 10 WHERE account_id = account; UPDATE accounts SET bank = bank + 1 WHERE id = account RETURNING bank'
+CREATE FUNCTION renumber(account int) RETURNS int LANGUAGE sql AS 'UPDATE accounts SET id = -id WHERE id = account RETURNING id'
+CREATE FUNCTION close_account(account int) RETURNS int LANGUAGE sql AS 'DELETE FROM accounts WHERE id = account RETURNING id'
+CREATE FUNCTION get_balance(account int) RETURNS int STABLE LANGUAGE sql AS 'SELECT balance FROM accounts WHERE id = account'
+CREATE FUNCTION get_total() RETURNS bigint STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN get_balance(1) + (SELECT count(*) FROM entries); END $$
+CREATE FUNCTION get_current_balance(account int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN get_balance(account); END $$
+CREATE FUNCTION debit_twice() RETURNS text LANGUAGE plpgsql AS $$ DECLARE first text := debit(1) || ',' || get_balance(1); BEGIN RETURN first || ',' || get_balance(1) || ',' || debit(1); END $$
+SELECT debit(1), get_balance(1), get_total(), get_current_balance(1)
+SELECT get_total(), debit_twice(), get_total()
+SELECT debit(1), (SELECT balance FROM accounts WHERE id = 1), (SELECT count(*) FROM entries), (SELECT md5(document) FROM accounts WHERE id = 1)
+SELECT p.id, a.balance, md5(a.document), debit(a.id) > 0 FROM pending p JOIN accounts a ON a.id = p.account_id
+SELECT id, debit(account_id), (SELECT count(*) FROM entries e WHERE e.account_id = p.account_id) FROM pending p
+SELECT debit(2) UNION ALL SELECT balance FROM accounts
+SELECT debit(2), ARRAY(SELECT balance FROM accounts WHERE id < 4 ORDER BY id)::text
+SELECT move(1), (SELECT sum(id) FROM accounts WHERE bank = 1), (SELECT sum(id) FROM accounts WHERE bank = 2), (SELECT sum(day) FROM entries), (SELECT count(*) FROM entries_2)
+SELECT renumber(5), debit(-5 + 9), get_balance(5), get_balance(-5), (SELECT sum(id) FROM accounts)
+unsupported: SELECT close_account(6), (SELECT max(id) FROM accounts)
+SELECT close_account(2), get_balance(2), get_total(), (SELECT sum(id) FROM accounts WHERE bank = 0), (SELECT sum(balance) FROM accounts WHERE id IN (2, 3))
+UPDATE pending SET account_id = debit(3) + (SELECT balance FROM accounts WHERE id = 3 + pending.id * 0) RETURNING *
+SELECT id, balance, bank, md5(document) FROM accounts
