@@ -10,6 +10,4 @@
 
 **Cost.** An increment reads all unchanged pages from the directory. Earlier base backups keep the outdated page, and the command logs that.
 
-**Limit.** The operator tester, a model, confirmed that `--follow` restores the outdated page until its next base backup, also to SCNs after the repair. That takes `discard-page-scns`,
-with which the operator accepts unchecked pages, so the runbook now asks for a backup. No automatic trigger was built: a site's status has no mark of a finished seed, and an increment
-after each change of a site record would read the whole directory after each degradation.
+**Limit.** `--follow` kept the outdated page until its next base backup, which was [fixed later](backup-keeps-unchecked-pages.md).

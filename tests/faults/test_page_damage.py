@@ -130,6 +130,25 @@ def test_increment_replaces_an_outdated_page_of_its_parent(start_cluster):
     assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn) == [(2,)]
 
 
+def test_following_replaces_unchecked_pages_after_the_seed_of_their_site(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    backup = Backup(cluster)
+    lose_inserted_row(cluster, "c")
+    wait_for_checkpoints(cluster, "a", "c")
+    backup.run_command("--site", "c")
+    cluster.run_command("seed", "c", "--discard-data")
+
+    def count_bases():
+        listing = backup.get_listing()
+        return sum(base["restorable"] for series in listing["series"] for base in series["bases"])
+
+    with backup.follow_redo():
+        wait_until(lambda: count_bases() == 2, "a second base backup")
+    cluster.run_dev("down")
+    scn = backup.get_listing()["series"][-1]["last_scn"]
+    assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn) == [(2,)]
+
+
 def test_increment_skips_a_damaged_page_of_a_dropped_table(start_cluster):
     cluster = start_cluster(instance_count=1, settings=SETTINGS)
     backup = Backup(cluster)

@@ -4,28 +4,43 @@ import re
 import shutil
 from pathlib import Path
 
-import pytest
-
 from faults.site_damage import SETTINGS, replace_with_empty_disk
 from harness import wait_until
 from operations.backups import Backup
 
 
-def test_seed_copies_the_claim_and_a_copy_of_the_backup_does_not_release_it(start_cluster):
+def list_claimed_directories(cluster):
+    return [Path(claim["directory"]) for claim in cluster.get_status()["backups"]]
+
+
+def test_copy_of_a_backup_has_its_own_claim(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    backup, copy = Backup(cluster), Backup(cluster)
+    with backup.follow_redo():
+        wait_until(lambda: list_claimed_directories(cluster), "the claim")
+    copy.directory = shutil.copytree(backup.directory, backup.directory.with_name("copy"))
+    assert "no site was retaining" in copy.run_command("--release").stdout
+    copy.run_command()
+    assert list_claimed_directories(cluster) == [backup.directory, copy.directory]
+    copy.run_command("--release")
+    assert list_claimed_directories(cluster) == [backup.directory]
+
+    backup.directory = backup.directory.rename(backup.directory.with_name("renamed"))
+    backup.run_command()
+    assert list_claimed_directories(cluster) == [backup.directory]
+
+
+def test_seed_copies_the_claim(start_cluster):
     cluster = start_cluster(instance_count=1, settings=SETTINGS)
     backup = Backup(cluster)
     with backup.follow_redo():
-        wait_until(lambda: list(cluster.directory.glob("a.storage/backups-*")), "the claim on the primary")
-    copy = shutil.copytree(backup.directory, backup.directory.with_name("copy"))
-    with pytest.raises(RuntimeError, match="is a copy"):
-        wait_until(lambda: cluster.get_status()["backups"], "the claim")
-        cluster.run_command("backup", copy, "--release")
-
+        pass
+    backup.run_command()  # It waits until the sites have stored the claim.
     replace_with_empty_disk(cluster, "c")
     cluster.run_command("seed", "c")
     for site in "ab":
         cluster.run_dev("kill", f"{site}.storage")
-    assert [claim["directory"] for claim in cluster.get_status()["backups"]] == [str(backup.directory)]
+    assert list_claimed_directories(cluster) == [backup.directory]
 
 
 def test_following_adopts_a_site_that_is_added_to_its_configuration_file(start_cluster):

@@ -74,7 +74,7 @@ def test_backup_does_not_take_equal_damage_on_two_sites_for_a_value(start_cluste
     for site in "ac":
         redo_file = get_data_directory(cluster, site) / "redo-000000"
         with redo_file.open("r+b") as file:
-            file.write(bytes(redo_file.read_bytes().index(VALUE_MARKER) + len(VALUE_MARKER)))
+            file.write(b"\xff" * redo_file.read_bytes().index(VALUE_MARKER))
     backup.run_command()
     assert query_newest_state(backup, "SELECT content FROM documents") == [(LARGE_VALUE,)]
 

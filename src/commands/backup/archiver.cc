@@ -7,6 +7,8 @@
 #include "commands/backup/base_copier.h"
 #include "commands/backup/base_plan.h"
 #include "commands/backup/base_repair.h"
+#include "commands/backup/claim_selection.h"
+#include "commands/backup/clock_evidence.h"
 #include "commands/backup/expirer.h"
 #include "commands/backup/file_checker.h"
 #include "commands/backup/instance_status.h"
@@ -51,7 +53,9 @@ class Archiver {
         catalog_(directory_.get_catalog()),
         redo_copier_(cluster_, directory_, throttle_),
         file_checker_(directory_, list_referenced_files(catalog_)),
-        page_checker_(directory_, get_initial_checked_scn(catalog_.find_open_series())) {
+        page_checker_(directory_, get_initial_checked_scn(catalog_.find_open_series())),
+        clock_comparer_(get_initial_checked_scn(catalog_.find_open_series())),
+        unchecked_pages_id_(catalog_.unchecked_pages_id.value) {
     if (options.expiry_age) expirer_.emplace(directory_, *options.expiry_age);
   }
 
@@ -128,7 +132,7 @@ class Archiver {
     const ClusterRecord record = *state_.record;
     if (!options_.follows && target_epoch_id_ != record.get_epoch_id() && has_write_lease(cluster_, state_))
       leased_epoch_id_ = record.get_epoch_id();
-    state_ = cluster_.fetch_state();
+    fetch_state_and_compare_clocks();
     const SiteStatus& after = get_unchanged_source(state_, source_site_, source, record);
     if (has_copied_base) record_base_limits(after);
     const Scn previous_scn = get_series().last_scn;
@@ -145,6 +149,7 @@ class Archiver {
     }
     if (copy_state == CopyState::kAdvanced) corrupt_sites_.erase(source_site_);
     if (copy_state != CopyState::kReading) copy_failure_time_.reset();
+    reject_unchecked_pages(after.storage);
     failure_.clear();
     store_claims();
     if (!was_restorable && get_series().is_restorable(get_base()) && options_.follows) {
@@ -157,6 +162,16 @@ class Archiver {
     return is_busy;
   }
 
+  void fetch_state_and_compare_clocks() {
+    const WallTime start_time = get_wall_time();
+    state_ = cluster_.fetch_state();
+    if (!state_.record) return;
+    const SiteStatus* primary = find_site_status(state_.statuses, state_.record->configuration.primary_site);
+    if (primary != nullptr && primary->is_open_primary_of(*state_.record))
+      clock_comparer_.add_sample(get_series(), {primary->get_tails(), start_time, get_wall_time()},
+                                 Clock::now());
+  }
+
   void adopt_state() {
     if (!state_.record && state_.has_store_majority && catalog_.sequence == 0)
       throw BackupError(ErrorCode::kNotFound, "there is no configuration record; run `redoguard init`");
@@ -165,6 +180,7 @@ class Archiver {
     if (catalog_.sequence == 0) {
       catalog_.backup_id = cluster_.generate_identifier();
       catalog_.database_id = database_id;
+      claim_id_ = 0;
     }
     if (catalog_.database_id != database_id) {
       throw BackupError(
@@ -172,6 +188,7 @@ class Archiver {
           "directory={} holds the backup of another database: database_id={} expected_database_id={}",
           directory_.get_path().string(), catalog_.database_id, database_id);
     }
+    if (claim_id_ == 0) claim_id_ = select_claim_id(state_, directory_);
     if (adopt_record(catalog_, *state_.record)) {
       const Series* series = catalog_.find_open_series();
       if (full_base_scn_ > (series == nullptr ? Scn{} : series->last_scn)) needs_full_base_ = true;
@@ -193,7 +210,7 @@ class Archiver {
   void inherit_failure() {
     if (catalog_.find_open_series() == nullptr || !get_series().is_restorable()) return;
     for (const auto& [site, status] : state_.statuses) {
-      const RetentionHold* hold = status.storage.find_hold(make_backup_hold_owner(catalog_.backup_id));
+      const RetentionHold* hold = status.storage.find_hold(make_backup_hold_owner(claim_id_));
       if (hold != nullptr && !hold->backup->is_restorable && !hold->backup->failure.empty())
         inherited_failure_ = hold->backup->failure;
     }
@@ -344,10 +361,22 @@ class Archiver {
     }
     begin_base(catalog_, *state_.record, source, needs_full_base_ || !unrepaired_mismatch_.empty());
     unrepaired_mismatch_.clear();
+    catalog_.unchecked_pages_id.value = unchecked_pages_id_ = source.unchecked_pages_id;
     commit_structure();
     file_checker_.restart_check(list_referenced_files(catalog_));
     needs_base_ = false;
     store_claims();
+  }
+
+  // The redo shows an outdated page only at its next change. A later increment compares the SCNs of all
+  // pages.
+  void reject_unchecked_pages(const StorageStatus& source) {
+    if (!base_damage_.empty() || !get_series().is_restorable(get_base()) ||
+        !replaces_unchecked_pages(state_, source, unchecked_pages_id_))
+      return;
+    base_damage_ = "the base backup has pages that were accepted with discard-page-scns";
+    spdlog::error("{}", base_damage_);
+    needs_full_base_ = needs_full_base_ || !options_.follows;
   }
 
   void remove_newest_base() {
@@ -421,6 +450,8 @@ class Archiver {
       std::erase(other_sites, source_site_);
       base_copier_.emplace(base_connection_, directory_, throttle_, source_site_, std::move(other_sites));
     }
+    if (is_copying_pages() && source.unchecked_pages_id != 0)
+      catalog_.unchecked_pages_id.value = unchecked_pages_id_ = source.unchecked_pages_id;
     const CopyState state = base_copier_->copy_until(source, Clock::now() + kCopyDuration);
     // The catalog must not list it as restorable before the files that it shares are verified.
     if (file_checker_.has_unchecked_files(list_required_files(get_series(), get_base())))
@@ -548,7 +579,7 @@ class Archiver {
     const Series& series = get_series();
     const std::string& damage = base_damage_.empty() ? inherited_failure_ : base_damage_;
     const BackupProgress progress{
-        .backup_id = catalog_.backup_id,
+        .backup_id = claim_id_,
         .directory = directory_.get_path(),
         .is_followed = catalog_.is_followed,
         .archived_scn = series.last_scn,
@@ -615,7 +646,7 @@ class Archiver {
 
   std::string finish_run() {
     if (!catalog_.is_followed) {
-      const ReleaseHold request{make_backup_hold_owner(catalog_.backup_id)};
+      const ReleaseHold request{make_backup_hold_owner(claim_id_)};
       std::map<std::string, std::future<Result<EmptyResponse>>> releases;
       for (const auto& [site, response] : claim_responses_)
         releases[site] = cluster_.start_request({site}, request, kClaimTimeout);
@@ -645,10 +676,13 @@ class Archiver {
   RedoCopier redo_copier_;
   FileChecker file_checker_;  // Of the files that existed when the command or its last base backup began.
   PageScnChecker page_checker_;
+  ClockComparer clock_comparer_;
+  uint64_t unchecked_pages_id_;  // As in the catalog, which does not store it before cluster version 7.
   std::optional<Expirer> expirer_;
   std::string unrepaired_mismatch_;  // Unless it is empty, the next base backup shares nothing.
   std::optional<BaseCopier> base_copier_;
   ClusterState state_;  // Without a record, the next step fetches it.
+  uint64_t claim_id_ = 0;
   std::string source_site_;
   bool is_using_source_ = false;
   bool needs_base_ = false;

@@ -16,6 +16,7 @@ class BackupDirectory {
   [[nodiscard]] static bool has_catalog(const std::filesystem::path& path);
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] std::string get_location_identity() const { return store_->get_location_identity(); }
   [[nodiscard]] Catalog& get_catalog() { return catalog_; }
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
   // No data in the backup has a later version.

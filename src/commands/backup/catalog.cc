@@ -39,10 +39,11 @@ void truncate_series(Series& series, const EpochCut& limit, Scn kept_scn) {
   series.last_scn = std::min(series.last_scn, kept_scn);
   for (StreamIndex stream = 0; stream < series.streams.size(); ++stream) {
     const StreamPosition& end = limit.ends[stream];
-    auto& [files, tail] = series.streams[stream];
+    auto& [files, tail, time_jumps] = series.streams[stream];
     std::erase_if(files, [&](const RedoFile& file) { return file.start.offset >= end.offset; });
     if (!files.empty()) clamp_position(files.back().end, end);
     clamp_position(tail, end);
+    std::erase_if(time_jumps.value, [&](const TimeJump& jump) { return jump.start.offset >= end.offset; });
     series.last_time = std::min(series.last_time, tail.time);
     // A checkpoint may have skipped heartbeats after the cut.
     for (BaseBackup& base : series.bases) clamp_position(base.checkpoint.starts[stream], end);

@@ -53,9 +53,25 @@ struct BaseBackup {
   [[nodiscard]] Scn get_first_scn() const { return checkpoint.page_scn_limit; }
 };
 
+// Consecutive frames whose times are far apart, after an outage or a step of the clock.
+struct TimeJump {
+  StreamPosition start;
+  WallTime end_time{};
+};
+
+// A period in which the primary's clock differed from that of the machine that archived its redo.
+struct ClockConflict {
+  Scn first_scn;
+  Scn last_scn;
+  WallTime min_time{};  // Both are of the primary's clock.
+  WallTime max_time{};
+  WallTime::duration offset{};  // By how much that was ahead, at the end.
+};
+
 struct ArchivedStream {
   std::vector<RedoFile> files;
   StreamPosition tail;
+  Since<7, std::vector<TimeJump>> time_jumps;
 
   [[nodiscard]] const StreamPosition& get_start() const { return files.empty() ? tail : files.front().start; }
 };
@@ -75,6 +91,7 @@ struct Series {
   Scn last_scn;  // All commits up to it are archived, and were protected.
   WallTime last_time{};
   std::vector<BaseBackup> bases;  // Ascending by checkpoint.
+  Since<7, std::vector<ClockConflict>> clock_conflicts;
 
   [[nodiscard]] ClusterRecord decode_record() const {
     return get_value(decode_cluster_record(encoded_record));
@@ -107,6 +124,8 @@ struct Catalog {
   bool is_followed = false;
   std::optional<BackupGap> last_gap;
   std::vector<Series> series;  // Oldest first. Only the last can be open.
+  // That of a source of the newest base backup's pages, unless it is 0 on all. See StorageStatus.
+  Since<7, uint64_t> unchecked_pages_id;
 
   [[nodiscard]] Series* find_open_series() {
     return series.empty() || series.back().state != SeriesState::kOpen ? nullptr : &series.back();

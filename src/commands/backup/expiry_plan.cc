@@ -1,5 +1,6 @@
 #include "commands/backup/expiry_plan.h"
 
+#include "commands/backup/clock_evidence.h"
 #include "common/protocol/stream_positions.h"
 
 namespace redoguard::backup {
@@ -72,7 +73,10 @@ std::optional<TimelinePoint> find_cutoff_point(const Catalog& catalog, WallTime:
     // A restore to exactly the last time of a series still needs that series.
     const WallTime::duration min_age = point.index.base_index == series.bases.size() ? age + 1us : age;
     // No later point is older than this one, even if its recorded time is earlier.
-    if (point.primary_time > clocks.primary_time - min_age) break;
+    // A jump does not count, because both clocks may have stepped together.
+    if (point.primary_time + sum_time_jumps(catalog, point.scn, point.primary_time) >
+        clocks.primary_time - min_age)
+      break;
     const auto is_file_old = [&](uint64_t number) {
       return clocks.get_file_time(number) <= clocks.host_time - min_age;
     };
@@ -88,7 +92,14 @@ void remove_unneeded_redo(Series& series) {
         return file.end.offset <= base.checkpoint.starts[stream].offset;
       });
     });
+    const RedoOffset start = series.streams[stream].get_start().offset;
+    std::erase_if(series.streams[stream].time_jumps.value,
+                  [&](const TimeJump& jump) { return jump.start.offset < start; });
   }
+  if (series.bases.empty()) return;
+  std::erase_if(series.clock_conflicts.value, [&](const ClockConflict& conflict) {
+    return conflict.last_scn < series.bases.front().checkpoint.scn;
+  });
 }
 
 }  // namespace

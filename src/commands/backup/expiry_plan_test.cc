@@ -48,7 +48,7 @@ Catalog make_catalog(const Layout& layout, const ClockError& primary_clock = {})
                             .end_time = start.time,
                             .is_copied = true,
                             .value_files = {{{day, 1}}}});
-    auto& [files, tail] = series.streams[0];
+    auto& [files, tail, time_jumps] = series.streams[0];
     files.push_back({{day + 1, 1}, files.empty() ? start : tail, end});
     tail = end;
     series.last_scn = end.scn;

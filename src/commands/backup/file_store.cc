@@ -32,7 +32,9 @@ std::filesystem::path normalize_location(const std::filesystem::path& location) 
 std::unique_ptr<FileStore> make_file_store(const std::filesystem::path& location) {
   if (!is_s3_url(location.native())) return make_local_file_store(normalize_location(location));
   const S3Location bucket = get_value(parse_s3_url(location.native()));
-  return make_object_file_store(make_s3_client(get_value(load_s3_settings()), bucket), bucket.format_url());
+  const S3Settings settings = get_value(load_s3_settings());
+  return make_object_file_store(make_s3_client(settings, bucket), bucket.format_url(),
+                                {.endpoint = settings.endpoint});
 }
 
 }  // namespace redoguard::backup

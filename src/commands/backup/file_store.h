@@ -56,6 +56,8 @@ class FileStore {
   // Precedes the following calls. Returns false if an earlier writer may still be running. That one can then
   // create further data files, but fails at its next write_catalogs after one of this store.
   [[nodiscard]] virtual bool acquire_access(Access access) = 0;
+  // Differs for a copy of the files.
+  [[nodiscard]] virtual std::string get_location_identity() = 0;
   [[nodiscard]] virtual SharedBytes read_catalog(size_t copy) = 0;
   // Replaces both copies durably, one at a time. `newest_copy` is known to be valid.
   virtual void write_catalogs(ByteSpan content, size_t newest_copy) = 0;

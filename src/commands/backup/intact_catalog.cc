@@ -62,7 +62,7 @@ class IntactPartFinder {
 
   // Ends `stream` before its first damaged block after `start`, if it has one.
   void truncate_at_damage(Series& series, StreamIndex stream, const StreamPosition& start) const {
-    auto& [files, tail] = series.streams[stream];
+    auto& [files, tail, time_jumps] = series.streams[stream];
     for (auto file = files.begin(); file != files.end(); ++file) {
       if (file->end.offset <= start.offset || !damaged_files_.contains(file->file.number)) continue;
       const StreamPosition first = std::ranges::max(start, file->start, {}, &StreamPosition::offset);

@@ -62,6 +62,14 @@ class LocalFileStore final : public FileStore {
     return true;
   }
 
+  // Unlike the path, it differs between machines and survives a rename.
+  std::string get_location_identity() override {
+    struct statx status {};
+    if (statx(AT_FDCWD, path_.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) return path_;
+    if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
+    return fmt::format("{} {}.{}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+  }
+
   SharedBytes read_catalog(size_t copy) override {
     const PosixFile file(path_ / kCatalogNames[copy], O_RDONLY);
     return file.read_range(0, file.get_size());

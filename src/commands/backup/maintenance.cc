@@ -3,7 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include "cluster/operator/backup_status.h"
+#include "commands/backup/claim_selection.h"
 #include "commands/backup/cluster_connection.h"
 #include "commands/backup/file_checker.h"
 #include "commands/backup/intact_catalog.h"
@@ -17,18 +17,6 @@ std::string describe_claims(const std::map<uint64_t, Scn>& archived_scns) {
   for (const auto& [backup_id, scn] : archived_scns)
     text += fmt::format("\n  --release --backup-id {} (archived_scn={})", backup_id, scn);
   return text;
-}
-
-// A copy of a backup has the identifier of the original.
-void check_claim_location(const ClusterState& state, uint64_t backup_id, const std::string& name) {
-  for (const BackupReport& report : summarize_backups(state, get_wall_time())) {
-    if (report.progress.backup_id != backup_id || report.progress.directory == name) continue;
-    throw BackupError(
-        ErrorCode::kConflict,
-        "the sites retain redo for directory={}, of which directory={} is a copy; if the backup has "
-        "moved and is to be released, add --backup-id {}",
-        report.progress.directory, name, backup_id);
-  }
 }
 
 // Returns why the backup at `path` cannot be read, unless it is absent. Throws if another command writes to
@@ -95,10 +83,8 @@ std::string release_claim(const Config& config, const std::filesystem::path& pat
                       archived_scns.empty() ? "" : "; to release the backup without reading it, use:",
                       describe_claims(archived_scns));
   }
-  if (backup_id == 0 && directory) {
-    backup_id = directory->get_catalog().backup_id;
-    check_claim_location(state, backup_id, name);
-  }
+  const uint64_t own_id = directory ? select_claim_id(state, *directory) : 0;
+  if (backup_id == 0) backup_id = own_id;
   if (backup_id == 0 && archived_scns.size() > 1) {
     throw BackupError(ErrorCode::kConflict, "several backups have directory={}; select one:{}", name,
                       describe_claims(archived_scns));
@@ -114,7 +100,7 @@ std::string release_claim(const Config& config, const std::filesystem::path& pat
       has_claim = true;
     }
   }
-  if (directory && has_claim && directory->get_catalog().backup_id == backup_id) {
+  if (directory && has_claim && own_id == backup_id) {
     directory->get_catalog().is_followed = false;
     directory->get_catalog().last_gap.reset();
     directory->commit_changes();

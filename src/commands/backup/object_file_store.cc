@@ -13,7 +13,7 @@ constexpr size_t kParallelDeletionCount = 16;
 class ObjectFileStore final : public FileStore {
  public:
   ObjectFileStore(std::shared_ptr<ObjectStore> objects, std::string url, ObjectFileStoreSettings settings)
-      : objects_(std::move(objects)), url_(std::move(url)), settings_(settings) {}
+      : objects_(std::move(objects)), url_(std::move(url)), settings_(std::move(settings)) {}
 
   bool has_catalog() override {
     return std::ranges::any_of(get_store_value(objects_->list_objects("catalog-")), &is_catalog_key,
@@ -36,6 +36,8 @@ class ObjectFileStore final : public FileStore {
     if (!listing.other_keys.empty()) std::this_thread::sleep_for(settings_.observation_duration);
     return false;
   }
+
+  std::string get_location_identity() override { return settings_.endpoint + " " + url_; }
 
   SharedBytes read_catalog(size_t copy) override {
     std::optional<StoredObject> catalog = fetch_catalog(copy);
@@ -157,7 +159,7 @@ class ObjectFileStore final : public FileStore {
 
 std::unique_ptr<FileStore> make_object_file_store(std::shared_ptr<ObjectStore> objects, std::string url,
                                                   ObjectFileStoreSettings settings) {
-  return std::make_unique<ObjectFileStore>(std::move(objects), std::move(url), settings);
+  return std::make_unique<ObjectFileStore>(std::move(objects), std::move(url), std::move(settings));
 }
 
 }  // namespace redoguard::backup

@@ -10,6 +10,7 @@ struct ObjectFileStoreSettings {
   Duration observation_duration = 3s;
   // A program that copies the objects may read a large part just before it replaces the small ones.
   Duration replaced_part_lifetime = 1h;
+  std::string endpoint;
 };
 
 [[nodiscard]] std::unique_ptr<FileStore> make_object_file_store(std::shared_ptr<ObjectStore> objects,

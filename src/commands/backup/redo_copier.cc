@@ -1,5 +1,6 @@
 #include "commands/backup/redo_copier.h"
 
+#include "commands/backup/clock_evidence.h"
 #include "common/protocol/stream_positions.h"
 
 namespace redoguard::backup {
@@ -8,6 +9,17 @@ namespace {
 constexpr uint64_t kMaxReadSize = 8 * kMebibyte;
 
 }  // namespace
+
+void append_frames(BackupDirectory& directory, StreamIndex stream, ByteSpan frames,
+                   const StreamPosition& end) {
+  ArchivedStream& archived = directory.get_catalog().series.back().streams[stream];
+  record_time_jumps(archived, frames);
+  const size_t file_count = archived.files.size();
+  RedoFile& file =
+      directory.append_block(archived.files, {{stream, archived.tail.offset, end.offset}}, frames);
+  if (archived.files.size() != file_count) file.start = archived.tail;
+  file.end = archived.tail = end;
+}
 
 bool RedoCopier::copy_until(const std::string& site, const std::vector<StreamPosition>& ends,
                             TimePoint deadline) {
@@ -30,15 +42,12 @@ bool RedoCopier::copy_until(const std::string& site, const std::vector<StreamPos
     const SharedBytes frames = get_value<SiteError>(reads.front().second.get()).frames;
     if (frames.empty())
       throw SiteError(ErrorCode::kUnavailable, "site {} has truncated thread {}", site, stream + 1);
-    auto& [files, tail] = streams[stream];
+    const StreamPosition& tail = streams[stream].tail;
     const StreamPosition end =
         get_value<SiteError>(validate_frames(frames.get_span(), catalog.database_id, stream, tail));
     if (tail.offset < initial_ends_[stream].offset) throttle_.wait_for_budget(frames.size());
     if (Clock::now() < deadline) start_read(stream, end.offset);
-    const size_t file_count = files.size();
-    RedoFile& file = directory_.append_block(files, {{stream, tail.offset, end.offset}}, frames.get_span());
-    if (files.size() != file_count) file.start = tail;
-    file.end = tail = end;
+    append_frames(directory_, stream, frames.get_span(), end);
   }
   return has_reached_offsets(catalog.series.back().get_tails(), ends);
 }

@@ -5,6 +5,10 @@
 
 namespace redoguard::backup {
 
+// Adds the valid `frames`, which continue `stream` of the last series up to `end`.
+void append_frames(BackupDirectory& directory, StreamIndex stream, ByteSpan frames,
+                   const StreamPosition& end);
+
 // Extends the redo of the open series.
 class RedoCopier {
  public:

@@ -15,6 +15,7 @@
 #include "commands/backup/file_checker.h"
 #include "commands/backup/intact_catalog.h"
 #include "commands/backup/maintenance.h"
+#include "commands/backup/redo_copier.h"
 #include "commands/backup/restore_plan.h"
 #include "commands/backup/test_file_store.h"
 
@@ -151,16 +152,11 @@ class RestorabilityModelTest : public testing::TestWithParam<int> {
 
   void copy_redo(Series& series) {
     for (StreamIndex stream = 0; stream < kModelStreamCount; ++stream) {
-      auto& [files, tail] = series.streams[stream];
+      const StreamPosition& tail = series.streams[stream].tail;
       Bytes frames;
       for (Scn scn = current_scn_; scn > tail.scn; scn = states_.at(scn).previous_scn)
         frames.insert(0, states_.at(scn).frames[stream].get_span());
-      if (frames.empty()) continue;
-      const StreamPosition end = states_.at(current_scn_).ends[stream];
-      const size_t file_count = files.size();
-      RedoFile& file = writer_->append_block(files, {{stream, tail.offset, end.offset}}, frames);
-      if (files.size() != file_count) file.start = tail;
-      file.end = tail = end;
+      if (!frames.empty()) append_frames(*writer_, stream, frames, states_.at(current_scn_).ends[stream]);
     }
     series.last_scn = current_scn_;
     series.last_time = series.streams.front().tail.time;

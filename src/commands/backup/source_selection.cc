@@ -47,6 +47,13 @@ bool shows_all_acknowledged_commits(const ClusterState& state, uint64_t leased_e
   return state.has_store_majority ? has_primary || has_standby : has_primary && has_standby;
 }
 
+bool replaces_unchecked_pages(const ClusterState& state, const StorageStatus& source, uint64_t pages_id) {
+  if (pages_id == 0 || source.unchecked_pages_id == pages_id || !source.corruptions.is_empty()) return false;
+  const SiteStatus* primary = find_site_status(state.statuses, state.record->configuration.primary_site);
+  return source.unchecked_pages_id == 0 ||
+         (primary != nullptr && primary->storage.unchecked_pages_id == source.unchecked_pages_id);
+}
+
 WallTime get_newest_redo_time(const ClusterState& state) {
   std::pair<Scn, WallTime> newest;
   for (const auto& [site, status] : state.statuses) {
@@ -60,7 +67,7 @@ WallTime get_newest_redo_time(const ClusterState& state) {
 std::optional<std::string> select_source(const ClusterState& state, const SourcePreferences& preferences) {
   const ClusterConfiguration& configuration = state.record->configuration;
   const WallTime newest_time = get_newest_redo_time(state);
-  std::optional<std::pair<std::array<bool, 7>, std::string>> best;
+  std::optional<std::pair<std::array<bool, 8>, std::string>> best;
   bool can_continue_redo = !preferences.hold;
   for (const auto& [site, status] : state.statuses) {
     if (!is_possible_source(status, *state.record)) continue;
@@ -80,8 +87,8 @@ std::optional<std::string> select_source(const ClusterState& state, const Source
     const bool lacks_applier = status.storage.view.applier.instance == InstanceId{};
     const std::pair candidate(
         std::array{preferences.failed_sites.contains(site), lags, !status.storage.corruptions.is_empty(),
-                   lacks_applier, site != preferences.preferred_site, site == configuration.primary_site,
-                   site == configuration.synchronous_site},
+                   lacks_applier, site != preferences.preferred_site, status.storage.unchecked_pages_id != 0,
+                   site == configuration.primary_site, site == configuration.synchronous_site},
         site);
     if (!best || candidate < *best) best = candidate;
   }

@@ -23,9 +23,13 @@ struct SourcePreferences {
 // The latest frame time of the site with the highest SCN in the current epoch.
 [[nodiscard]] WallTime get_newest_redo_time(const ClusterState& state);
 // Prefers, in this order, a site that has not failed, does not lag, is undamaged, has an applier, is the
-// preferred one, is not the primary, and is not the synchronous standby.
+// preferred one, has not discarded its page SCNs, is not the primary, and is not the synchronous standby.
 [[nodiscard]] std::optional<std::string> select_source(const ClusterState& state,
                                                        const SourcePreferences& preferences);
+// Whether `source` is undamaged and has better pages than a site whose unchecked_pages_id was `pages_id`:
+// checked ones, or those that the primary now serves.
+[[nodiscard]] bool replaces_unchecked_pages(const ClusterState& state, const StorageStatus& source,
+                                            uint64_t pages_id);
 // Whether every acknowledged commit is in the redo of a site that has answered. The primary of
 // `leased_epoch_id` held the write lease after those commits, and before `state` was fetched.
 [[nodiscard]] bool shows_all_acknowledged_commits(const ClusterState& state, uint64_t leased_epoch_id = 0);

@@ -61,7 +61,7 @@ class BackupTest : public testing::Test {
   }
   // Adds one file.
   void add_redo(uint64_t frame_count, char content = 'r') {
-    auto& [files, tail] = get_series().streams[0];
+    auto& [files, tail, time_jumps] = get_series().streams[0];
     const StreamPosition end = make_position(frame_count);
     RedoFile& file = directory.append_block(files, {{0, tail.offset, end.offset}},
                                             Bytes(end.offset.value - tail.offset.value, content));
@@ -108,7 +108,7 @@ class PageChangeTest : public BackupTest {
   }
   // Adds a change of page 1 whose SCN is 10 above the last one.
   void add_change(std::optional<Scn> previous_scn) {
-    auto& [files, tail] = get_series().streams[0];
+    auto& [files, tail, time_jumps] = get_series().streams[0];
     const StreamPosition start = tail;
     const Scn scn{tail.scn.value + 10};
     RecordBuilder builder(scn, ScnVector::make_uniform(scn, 1));

@@ -14,6 +14,7 @@ class MemoryFileStore final : public FileStore {
 
   bool has_catalog() override { return files_.contains(std::string(kCatalogNames[0])); }
   bool acquire_access(Access /*access*/) override { return true; }
+  std::string get_location_identity() override { return "memory"; }
   SharedBytes read_catalog(size_t copy) override {
     return SharedBytes(Bytes(files_[std::string(kCatalogNames[copy])]));
   }

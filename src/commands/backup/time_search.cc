@@ -2,6 +2,7 @@
 
 #include "commands/backup/archived_redo.h"
 #include "commands/backup/backup_readers.h"
+#include "commands/backup/clock_evidence.h"
 #include "commands/backup/time_crossings.h"
 #include "common/base/wall_time.h"
 
@@ -42,6 +43,7 @@ class TimeSearch {
       return is_included;
     });
     if (scn < first_scn || scn > series_.last_scn) return std::nullopt;
+    check_clock_conflicts(series_, time_, scn);
     return TimeSearchResult{scn, continuous_scn_.has_value()};
   }
 
@@ -66,7 +68,7 @@ class TimeSearch {
 
   [[nodiscard]] std::vector<TimeCrossing> list_crossings(StreamIndex stream,
                                                          const TimeCrossingFinder& finder) const {
-    const auto& [files, tail] = series_.streams[stream];
+    const auto& [files, tail, time_jumps] = series_.streams[stream];
     std::vector<TimeCrossing> crossings = finder.list_crossings();
     if (tail.time == time_) crossings.push_back({tail, tail});
     if (!crossings.empty() && !crossings.back().is_continuous() &&

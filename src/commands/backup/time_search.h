@@ -12,7 +12,7 @@ struct TimeSearchResult {
 
 // An SCN of `series` that includes the commits up to `time` and no later one. Reads all redo of the
 // series. Empty if the series cannot be restored to such an SCN. Throws BackupError, with the candidate
-// SCNs, if a clock step leaves it open whether a commit precedes `time`.
+// SCNs, if a clock step or a conflict of clocks leaves it open whether a commit precedes `time`.
 [[nodiscard]] std::optional<TimeSearchResult> find_scn_at_time(const BackupDirectory& directory,
                                                                const Series& series, WallTime time);
 

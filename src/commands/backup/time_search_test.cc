@@ -34,7 +34,7 @@ class TimeSearchTest : public BackupTest, public testing::WithParamInterface<int
     now += 1s;
     if (commit_stream) scn.value += 10;
     for (StreamIndex stream = 0; stream < 2; ++stream) {
-      auto& [files, tail] = get_series().streams[stream];
+      auto& [files, tail, time_jumps] = get_series().streams[stream];
       const StreamPosition start = tail;
       const Bytes records = stream == commit_stream ? RecordBuilder(scn, {}).get_bytes() : Bytes();
       const SharedBytes frame = make_test_frame(stream, tail, records, scn, {1}, now + offsets[stream]);

@@ -1,0 +1,16 @@
+# `--follow` restored an outdated page after its site was repaired
+
+**Found by** a model's test of 0.6.0, and [documented](increment-inherits-outdated-page.md) until now: after `discard-page-scns` and a `seed`, the backup kept the site's old page until its next base backup.
+
+**Cause.** Nothing recorded that a base backup had pages which no page SCN had checked.
+
+**Fix.** Unless `--site` names it, a site with an `unchecked_pages_id` is the source only if no checked one is as healthy. The catalog keeps that identifier. Once the source has none, or has the primary's and that is another,
+the base backup counts as damaged, so `status` reports it and a full one replaces it.
+
+**Failed attempt.** Restarting an unfinished base backup for any checked source never ended when those sites were damaged, which an existing test showed. Now only an undamaged source replaces a complete one, at most once per `--base-interval`.
+
+**Cost.** One full base backup for each such repair, and reads from the synchronous standby while the distant one is unchecked. Before cluster version 7, the identifier does not survive a restart of the command.
+
+**Open.** Until the replacement is complete, and for earlier SCNs, a restore still has the page that the site had.
+
+**Test.** `test_following_replaces_unchecked_pages_after_the_seed_of_their_site`.
