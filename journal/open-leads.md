@@ -18,7 +18,7 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | Functions | Seen: `DEFAULT current_user` for a parameter is refused with a message about a table definition |
 | Maximum availability | At a load average up to 377: a receiver crash during a large frame degraded a healthy standby in 3 of 10 runs. Seen once each: a stalled apply worker took 2.9 s to degrade, and a stalled `storage-pages` loop never did |
 | etcd | In 1 of 3 runs with two witnesses, site c down and a slow leader, commits stopped for at least 7.8 s |
-| Rejoin | A rewind seems to drop older retained redo, so a switchover to that site can force a seed of the third. After forks, exports listed up to 168 rows that the final primary kept |
+| Rejoin | After forks, exports listed up to 168 rows that the final primary kept |
 | Exports | The export of one 2.3 GiB transaction took 10 GiB of memory, and automatic exports run inside storage |
 | etcd | On saturated cores the leader can still move to the distant site. Once, with 700 ms links to the leader, commits stopped for 11 s because no election was requested |
 | Backup | An increment still verifies all shared files of its directory. `verify` does not compare a reference's own checksum when its frame is intact, does not resume inside one table's indexes, and reads from the applier without throttling |

@@ -5,6 +5,17 @@
 #include "common/base/mutation.h"
 
 namespace redoguard::storage {
+namespace {
+
+// The boundaries of `stream` once it ends at `end`.
+std::vector<StreamPosition> list_kept_boundaries(const RedoStream& stream, const StreamPosition& end) {
+  std::vector<StreamPosition> boundaries = stream.get_boundaries();
+  std::erase_if(boundaries, [&](const StreamPosition& boundary) { return boundary.offset >= end.offset; });
+  if (boundaries.empty()) boundaries.push_back(end);
+  return boundaries;
+}
+
+}  // namespace
 
 SiteStore::SiteStore(DiskClient& disk, EventLoop& checksum_loop, PageService& pages, Membership& membership,
                      CorruptionRegistry& corruption_registry, const StorageSettings& settings,
@@ -254,10 +265,7 @@ Task<Result<EmptyResponse>> SiteStore::execute_request(TruncateStreams request) 
     if (!validity) co_return tl::unexpected(validity.error());
     if (!record.erasure) record.erasure.emplace().ends.resize(request.ends.size());
     record.erasure->ends[stream] = end;
-    record.boundaries[stream] = streams_[stream].get_boundaries();
-    std::erase_if(record.boundaries[stream],
-                  [&](const auto& boundary) { return boundary.offset >= end.offset; });
-    if (record.boundaries[stream].empty()) record.boundaries[stream].push_back(end);
+    record.boundaries[stream] = list_kept_boundaries(streams_[stream], end);
     if (record.checkpoint.starts[stream].offset > end.offset) record.checkpoint.starts[stream] = end;
   }
   if (!record.erasure) co_return EmptyResponse{};
@@ -304,7 +312,10 @@ Task<Result<EmptyResponse>> SiteStore::execute_request(ResetStreams request) {
   request.checkpoint.starts.resize(kMaxStreamCount);
   record.erasure->ends.assign(request.checkpoint.starts.begin(), request.checkpoint.starts.end());
   for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
-    record.boundaries[stream].assign(1, request.checkpoint.starts[stream]);
+    // After a rewind, another site may still need the redo before the checkpoint.
+    const StreamPosition& end = request.checkpoint.starts[stream];
+    const bool keeps_redo = !request.discards_pages && end.offset <= streams_[stream].get_tail().offset;
+    record.boundaries[stream] = keeps_redo ? list_kept_boundaries(streams_[stream], end) : std::vector{end};
   }
   co_await run_erasure(record);
   co_return EmptyResponse{};

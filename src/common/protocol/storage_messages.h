@@ -329,7 +329,7 @@ struct WriteCheckpoint {
 };
 
 // For init, seed and rewind, while the role is kEmpty and the record has `record_revision`: stores
-// `checkpoint`, and lets the retained redo of each stream start and end at `checkpoint.starts`. The values
+// `checkpoint`, and lets the retained redo of each stream end at `checkpoint.starts`. The redo and values
 // before those positions stay, unless `discards_pages` is set.
 struct ResetStreams {
   static constexpr uint16_t kType = 124;

@@ -195,7 +195,7 @@ TEST_F(StoredValuesTest, RefusesAndForgetsReleasesOfAnotherHistory) {
   EXPECT_THAT(list_segment_numbers(), ElementsAre(0, 1, 2, 3));
 }
 
-TEST_F(StoredValuesTest, RewindKeepsTheValuesBeforeTheNewStart) {
+TEST_F(StoredValuesTest, RewindKeepsTheRedoAndValuesBeforeItsCheckpoint) {
   const StreamPosition start = append_values(6, kValueSize);
   append_values(6, kValueSize);
   const uint64_t revision = site.set_role(SiteRole::kEmpty)->view.record.revision;
@@ -203,6 +203,7 @@ TEST_F(StoredValuesTest, RewindKeepsTheValuesBeforeTheNewStart) {
   ASSERT_TRUE(site.set_role(SiteRole::kStandby));
   restart_and_open();
   EXPECT_EQ(tails[0], start);
+  EXPECT_EQ(site.get_status().streams[0].start.offset, RedoOffset{});
   for (size_t index = 0; index < 6; ++index) EXPECT_EQ(read_value(index).value(), expected_values[index]);
   EXPECT_EQ(get_error_code(read_value(6)), ErrorCode::kNotFound);
 }
