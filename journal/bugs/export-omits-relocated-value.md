@@ -11,5 +11,6 @@
 | Read the row's present reference | The row may be deleted |
 
 **Fix.** A relocation annotates its old and new position, 37 bytes per row. At the first missing value, `ValueQueue` reads those entries from the retained redo and follows them. Relocations by releases up to 0.6.0 have none.
+So if a deleted value is still missing, the export also writes the changed rows, which hold the present references. A value that no row references any more is gone from the site too. That costs one scan of the tables.
 
-**Tests.** `FollowsTheRelocationsOfADeletedValue` and `RelocationChangesOnlyRowsThatStillHoldTheReference`.
+**Tests.** `FollowsTheRelocationsOfADeletedValue`, `ExportsTheRowOfAValueThatWasMovedAndDeleted` and `RelocationChangesOnlyRowsThatStillHoldTheReference`.

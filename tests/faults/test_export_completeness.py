@@ -61,12 +61,19 @@ def test_seed_exports_the_rows_of_commits_whose_redo_is_recycled(start_cluster):
         connection.execute("DELETE FROM notes WHERE row_id = 0 OR row_id BETWEEN 1000 AND 1500")
         connection.execute("UPDATE notes SET note = repeat('b', row_id * 10) WHERE row_id = 3000")
         connection.execute("INSERT INTO notes VALUES (9000, %s)", [LARGE_VALUE.hex()])
+        connection.execute("CREATE ROLE clerk NOLOGIN; GRANT SELECT ON notes TO clerk")
+        connection.execute("CREATE SEQUENCE tickets START 7")
+        connection.execute("SELECT nextval('tickets')")
         expected_rows = dict(connection.execute("SELECT * FROM notes").fetchall())
     recycle_redo(cluster)
     promote_c_and_restart_a(cluster)
     export_file = cluster.directory / "lost.jsonl"
     cluster.run_command("seed", "a", "--discard-data", "--export", export_file)
     lines = parse_lines(export_file.with_suffix(".jsonl.rows").read_text())
+    objects = {(line["kind"], line["name"]): line["definition"] for line in lines if line["type"] == "object"}
+    assert objects["role", "clerk"]["login"] is False
+    assert {"role": "clerk", "privileges": ["select"]} in objects["privileges", "notes"]["grants"]
+    assert objects["sequence", "tickets"]["is_called"] is True
     lines = [line for line in lines if line["table"] == "notes"]
     assert apply_ranges(dict(run_statement(cluster, "c", "SELECT * FROM notes")), lines) == expected_rows
     assert len(lines) < 1000
@@ -203,4 +210,7 @@ def test_dump_describes_changes_of_a_definition(start_cluster):
     assert change["definition"]["checks"][0]["condition"] == "amount > 0"
     assert list_operations("CREATE INDEX ON memos (amount)") == ["create_index"]
     assert "alter" not in list_operations("TRUNCATE memos")
+    for statement, cause in (("TRUNCATE memos", "truncate"), ("ALTER TABLE memos DROP amount", "rewrite")):
+        drops = [change for change in list_changes(statement) if change["operation"] == "drop"]
+        assert drops == [{"operation": "drop", "cause": cause, "table": "memos"}]
     assert "alter" not in list_operations("DROP TABLE memos; CREATE TABLE memos (memo text)")

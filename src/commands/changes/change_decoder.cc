@@ -1,5 +1,7 @@
 #include "commands/changes/change_decoder.h"
 
+#include <spdlog/spdlog.h>
+
 #include "commands/changes/transaction_assembler.h"
 
 namespace redoguard {
@@ -66,8 +68,17 @@ Result<> ChangeDecoder::read_transactions(Scn after_scn, TransactionSink& sink,
   return result ? flush_result : result;
 }
 
+Result<std::vector<CatalogRowChange>> ChangeDecoder::read_catalog_row_changes(ByteSpan record,
+                                                                              bool is_committed) {
+  if (lacks_parts(record)) return {};
+  Result<std::vector<CatalogRowChange>> changes = decode_catalog_row_changes(take_record(record));
+  if (changes) role_names_.add_transaction(*changes, is_committed);
+  return changes;
+}
+
 Result<> ChangeDecoder::skip_transaction(const MergedRecord& record, RecordState state) {
-  return list_row_changes(record.bytes, kCatalogTree.stamp)
+  return read_catalog_row_changes(record.bytes, state == RecordState::kCommitted)
+      .and_then([&](const auto& /*changes*/) { return list_row_changes(record.bytes, kCatalogTree.stamp); })
       .and_then([&](const std::vector<RowChange>& changes) {
         return definitions_.add_transaction(changes, record.frame->epoch, state == RecordState::kCommitted);
       });
@@ -75,6 +86,9 @@ Result<> ChangeDecoder::skip_transaction(const MergedRecord& record, RecordState
 
 Result<> ChangeDecoder::buffer_transaction(const MergedRecord& record, RecordState state) {
   const bool is_committed = state == RecordState::kCommitted;
+  const Result<std::vector<CatalogRowChange>> catalog_changes =
+      read_catalog_row_changes(record.bytes, is_committed);
+  if (!catalog_changes) return tl::unexpected(catalog_changes.error());
   BufferedTransaction& transaction = transactions_.emplace_back();
   transaction.header = {record.scn, record.frame->epoch,      record.stream, record.frame->time,
                         state,      lacks_parts(record.bytes)};
@@ -83,6 +97,8 @@ Result<> ChangeDecoder::buffer_transaction(const MergedRecord& record, RecordSta
     const Record decoded = take_record(bytes);
     transaction.header.user_name = find_user_name(decoded);
     transaction.header.statements = list_statements(decoded);
+    transaction.header.objects =
+        describe_object_changes(*catalog_changes, std::bind_front(&RoleNameHistory::find_name, &role_names_));
   }
   Result<> outcome = list_row_changes(transaction.record).and_then([&](std::vector<RowChange> changes) {
     transaction.changes = std::move(changes);
@@ -124,6 +140,26 @@ DecodedChange ChangeDecoder::decode_change(const RowChange& change, const Buffer
   return decoded;
 }
 
+// Catalog rows that cannot be decoded are passed like the rows of an unknown table.
+void ChangeDecoder::pass_transaction(const BufferedTransaction& transaction, TransactionSink& sink) {
+  sink.begin_transaction(transaction.header);
+  const Result<TableChanges> tables = derive_table_changes(transaction.changes);
+  if (!tables)
+    spdlog::warn("cannot decode the schema change at SCN {}: {}", transaction.header.scn,
+                 tables.error().message);
+  for (size_t index = 0; index < transaction.changes.size(); ++index) {
+    if (const RowChange& change = transaction.changes[index];
+        change.tree_stamp != kCatalogTree.stamp || !tables) {
+      DecodedChange decoded = decode_change(change, transaction);
+      if (tables && tables->trees.contains(index)) decoded.tree_change = &tables->trees.at(index);
+      sink.add_change(decoded);
+    } else if (tables->definitions.contains(index)) {
+      sink.add_definition_change(tables->definitions.at(index));
+    }
+  }
+  sink.end_transaction();
+}
+
 Result<> ChangeDecoder::flush_transactions(TransactionSink& sink) try {
   const std::deque<BufferedTransaction> transactions = std::exchange(transactions_, {});
   buffered_size_ = 0;
@@ -137,19 +173,7 @@ Result<> ChangeDecoder::flush_transactions(TransactionSink& sink) try {
       decode_rows(*transaction.decoder, add_reference, add_reference, discarded);
     }
   }
-  for (const BufferedTransaction& transaction : transactions) {
-    sink.begin_transaction(transaction.header);
-    const std::map<size_t, DefinitionChange> definition_changes =
-        list_definition_changes(transaction.changes);
-    for (size_t index = 0; index < transaction.changes.size(); ++index) {
-      if (const RowChange& change = transaction.changes[index]; change.tree_stamp != kCatalogTree.stamp) {
-        sink.add_change(decode_change(change, transaction));
-      } else if (definition_changes.contains(index)) {
-        sink.add_definition_change(definition_changes.at(index));
-      }
-    }
-    sink.end_transaction();
-  }
+  for (const BufferedTransaction& transaction : transactions) pass_transaction(transaction, sink);
   return {};
 } catch (const TreeError& error) {
   return make_error(error.get_code(), "cannot read the values of a transaction: {}", error.what());

@@ -2,6 +2,7 @@
 
 #include "commands/changes/definition_history.h"
 #include "commands/changes/protection_boundary.h"
+#include "commands/changes/table_definitions.h"
 #include "commands/changes/transaction_sink.h"
 #include "commands/changes/value_queue.h"
 
@@ -25,6 +26,7 @@ class ChangeDecoder {
       : source_(source),
         boundary_(std::move(boundary)),
         definitions_(std::move(definitions)),
+        role_names_([&source] { return read_stored_role_names(source); }),
         values_(source) {}
 
   // Passes the transactions above `after_scn` that `filter` selects to `sink`, in SCN order, also those
@@ -45,16 +47,21 @@ class ChangeDecoder {
     std::shared_ptr<const sql::RowDecoder> decoder;  // With the definitions as of this transaction.
   };
 
+  // Also adds them to `role_names_`.
+  [[nodiscard]] Result<std::vector<CatalogRowChange>> read_catalog_row_changes(ByteSpan record,
+                                                                               bool is_committed);
   [[nodiscard]] Result<> skip_transaction(const MergedRecord& record, RecordState state);
   // Transactions are buffered, so that one request reads the values of many.
   [[nodiscard]] Result<> buffer_transaction(const MergedRecord& record, RecordState state);
   [[nodiscard]] Result<> flush_transactions(TransactionSink& sink);
+  void pass_transaction(const BufferedTransaction& transaction, TransactionSink& sink);
   [[nodiscard]] DecodedChange decode_change(const RowChange& change, const BufferedTransaction& transaction);
   [[nodiscard]] bool is_after_cut(const ValueReference& reference, Epoch epoch) const;
 
   const RedoSource& source_;
   ProtectionBoundary boundary_;
   DefinitionHistory definitions_;
+  RoleNameHistory role_names_;
   ValueQueue values_;
   std::deque<BufferedTransaction> transactions_;
   uint64_t buffered_size_ = 0;

@@ -48,19 +48,24 @@ void JsonLinesWriter::begin_transaction(const TransactionHeader& header) {
   if (!header.user_name.empty()) output_ << R"("user":)" << format_json(Json(header.user_name)) << ',';
   if (!header.statements.empty())
     output_ << R"("statements":)" << format_json(describe_statements(header.statements)) << ',';
+  if (!header.objects.empty()) output_ << R"("objects":)" << format_json(header.objects) << ',';
   output_ << R"("changes":[)";
   separator_ = "";
 }
 
 void JsonLinesWriter::add_change(const DecodedChange& change) {
-  const auto& [encoded, table_name, index_name, row, old_row] = change;
-  Json object = {{"operation", get_operation_name(encoded.operation)},
-                 {"table", table_name ? Json(*table_name) : Json()}};
+  const auto& [encoded, table_name, index_name, row, old_row, tree_change] = change;
+  Json object = {{"operation", get_operation_name(encoded.operation)}};
+  // Before the name, so that a search for the text of a DROP TABLE matches nothing else.
+  if (tree_change != nullptr && !tree_change->cause.empty()) object["cause"] = tree_change->cause;
+  object["table"] = describe_optional_text(table_name);
   if (!table_name) object["tree"] = fmt::format("{:016x}", encoded.tree_stamp);
   if (index_name) {
     object["operation"] = fmt::format("{}_index", get_operation_name(encoded.operation));
     object["index"] = *index_name;
   }
+  if (tree_change != nullptr && !tree_change->definition.is_null())
+    object["definition"] = tree_change->definition;
   if (row) {
     object["key"] = describe_columns(old_row ? old_row->key : row->key);
     if (row->key.empty()) object["row_id"] = absl::BytesToHexString(encoded.key);
@@ -76,9 +81,9 @@ void JsonLinesWriter::add_change(const DecodedChange& change) {
 
 void JsonLinesWriter::add_definition_change(const DefinitionChange& change) {
   write_element({{"operation", "alter"},
-                 {"table", change.new_definition.name},
-                 {"old_definition", describe_definition(change.old_definition)},
-                 {"definition", describe_definition(change.new_definition)}});
+                 {"table", change.new_definition["name"]},
+                 {"old_definition", change.old_definition},
+                 {"definition", change.new_definition}});
 }
 
 void JsonLinesWriter::write_element(const Json& object) {

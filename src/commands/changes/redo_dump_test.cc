@@ -9,7 +9,12 @@ using RedoDumpTest = TransactionTest;
 TEST_F(RedoDumpTest, DumpsMergedOrderWithTableKeyAndValues) {
   const std::vector<json> transactions = dump_transactions({});
   ASSERT_THAT(get_scns(transactions), ElementsAre(1, 2, 3, 4, 5));
-  EXPECT_EQ(transactions[0]["changes"], json::array({{{"operation", "create"}, {"table", "payments"}}}));
+  EXPECT_EQ(transactions[0]["changes"],
+            json::parse(R"([{"operation": "create", "table": "payments", "definition": {
+    "name": "payments",
+    "columns": [{"name": "id", "type": "bigint", "not_null": false, "default": null},
+                {"name": "message", "type": "text", "not_null": false, "default": null}],
+    "primary_key": {"name": "payments_pkey", "columns": ["id"]}}}])"));
   EXPECT_EQ(transactions[2]["changes"], json::array({{{"operation", "insert"},
                                                       {"table", "payments"},
                                                       {"key", {{"id", "3"}}},

@@ -17,7 +17,7 @@ class CatalogPages {
   explicit CatalogPages(const RedoSource& source) : source_(source) {}
 
   // Ends at the first page that is damaged or does not match its parent.
-  std::vector<Bytes> list_rows() {
+  void read_catalog(absl::FunctionRef<void(TreeStore&)> read_rows) {
     const auto fetch_pages = [this](std::span<const PageId> page_ids) {
       std::vector<SnapshotPagePointer> pages;
       for (const PageId page_id : page_ids) {
@@ -28,14 +28,20 @@ class CatalogPages {
       }
       return pages;
     };
-    std::vector<Bytes> rows;
     try {
       SnapshotPageAccess pages(fetch_pages, source_.status.view.record.configuration.stream_count, 0);
       TreeStore store(pages.get_context());
-      sql::visit_table_records(store, [&](ByteSpan value) { rows.emplace_back(value); });
+      read_rows(store);
     } catch (const TreeError& error) {
       spdlog::debug("the catalog is incomplete: {}", error.what());
     }
+  }
+
+  std::vector<Bytes> list_rows() {
+    std::vector<Bytes> rows;
+    read_catalog([&](TreeStore& store) {
+      sql::visit_table_records(store, [&](ByteSpan value) { rows.emplace_back(value); });
+    });
     return rows;
   }
 
@@ -73,6 +79,16 @@ void append_old_definitions(ByteSpan record, std::vector<Bytes>& definitions) {
 
 std::vector<Bytes> read_stored_definitions(const RedoSource& source) {
   return CatalogPages(source).list_rows();
+}
+
+RoleNameHistory::Names read_stored_role_names(const RedoSource& source) try {
+  RoleNameHistory::Names names;
+  CatalogPages(source).read_catalog([&](TreeStore& store) { names = list_role_names(store); });
+  return names;
+} catch (const sql::SqlError& error) {
+  // A long row can have overflow pages of different ages.
+  spdlog::debug("the stored roles are unreadable: {}", error.what());
+  return {};
 }
 
 Result<std::vector<Bytes>> recover_definitions(const RedoSource& source, std::vector<StreamExtent> ranges) {

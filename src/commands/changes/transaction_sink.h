@@ -15,6 +15,7 @@ struct TransactionHeader {
   bool are_changes_recycled = false;    // Its first parts are gone, so no change follows.
   std::string user_name;                // See find_user_name.
   std::vector<std::string> statements;  // See list_statements.
+  nlohmann::ordered_json objects;       // See describe_object_changes.
 };
 
 // A changed row, or a created or dropped tree.
@@ -24,6 +25,7 @@ struct DecodedChange {
   std::optional<std::string> index_name;
   std::optional<sql::DecodedRow> row;      // Empty for a tree, without a definition, or if it is malformed.
   std::optional<sql::DecodedRow> old_row;  // Has only the key if the table has one.
+  const TreeChange* tree_change = nullptr;
 };
 
 // Receives the output of a ChangeDecoder, one change at a time, so that no transaction is held in decoded

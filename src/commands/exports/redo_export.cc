@@ -42,6 +42,14 @@ void tolerate_unreachable_values(RedoSource& source, Result<>& failure) {
   };
 }
 
+void observe_deleted_values(RedoSource& source, bool& has_deleted_value) {
+  source.read_values = [&has_deleted_value, read_values = source.read_values](const ReadValues& request) {
+    Result<StreamBytes> values = read_values(request);
+    has_deleted_value |= !values && values.error().code == ErrorCode::kNotFound;
+    return values;
+  };
+}
+
 std::vector<Bytes> collect_definitions(BlockingClient& client, const std::vector<SiteTopology>& sites) {
   std::vector<Bytes> definitions;
   for (const auto& [site, status] : fetch_storage_statuses(client, sites)) {
@@ -116,6 +124,8 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
       recover_definitions(*source, select_ranges(status, kept.scn));
   Result<> completeness;
   tolerate_unreachable_values(*source, completeness);
+  bool has_deleted_value = false;
+  observe_deleted_values(*source, has_deleted_value);
   for (StreamIndex stream = 0; is_limit_adopted && stream < cut.ends.size(); ++stream)
     source->status.streams[stream].tail = cut.ends[stream];
 
@@ -151,10 +161,13 @@ Result<DroppedTail> export_dropped_tail(BlockingClient& client, const std::strin
     if (end.scn > start.scn) tail.missing_redo.push_back({stream, start, end, true});
   };
   Result<> result = decoder.read_transactions(kept.scn, writer, select_dropped, add_damage);
+  // The collector may have moved a deleted value without an annotation, and then only its row leads to it.
+  const bool is_redo_incomplete =
+      !tail.missing_redo.empty() || (has_deleted_value && decoder.get_lost_value_count() != 0);
   // Once a rewind has replaced pages, the rows of its own earlier export are the better ones. A dry run does
   // not close a site that still commits.
   const SiteRole role = status.view.record.role;
-  tail.has_rows_file = result && !is_limit_adopted && !tail.missing_redo.empty() && rows_scn > kept.scn &&
+  tail.has_rows_file = result && !is_limit_adopted && is_redo_incomplete && rows_scn > kept.scn &&
                        (role != SiteRole::kEmpty || !is_repeated) &&
                        (!is_dry_run || role < SiteRole::kStandby);
   ExportFile rows_file(file.string() + ".rows", is_dry_run, mode.cipher);

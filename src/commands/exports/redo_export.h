@@ -42,8 +42,8 @@ struct ExportMode {
 // does not have `record_revision` throughout. With `is_limit_adopted`, omits the redo after the ends.
 // `other_sites` are asked for table definitions that `site` lacks. If a row still cannot be decoded, or only
 // an unreachable site may have a value, it fails and writes `file`.incomplete. If the data files may hold
-// effects of missing redo, it writes their changed rows to `file`.rows. A dry run fails in the same cases,
-// and leaves no file.
+// effects of missing redo, or a value that it lacks, it writes their changed rows to `file`.rows. A dry run
+// fails in the same cases, and leaves no file.
 [[nodiscard]] Result<DroppedTail> export_dropped_tail(
     BlockingClient& client, const std::string& site, uint64_t record_revision,
     const std::optional<EpochCut>& limit, const std::filesystem::path& file, bool is_limit_adopted = false,

@@ -250,6 +250,38 @@ TEST_F(RedoExportTest, ExportsTheLeavesThatACopiedRootDoesNotReach) {
   EXPECT_EQ(row_ids.size(), keys.size() + 4);
 }
 
+// Releases up to 0.6.0 moved values without an annotation.
+TEST_F(RedoExportTest, ExportsTheRowOfAValueThatWasMovedAndDeleted) {
+  Bytes key;
+  Bytes moved_value;
+  commit_transaction(0, [&](TreeStore& store) {
+    const sql::Table table = sql::build_table(sql::find_table_record(store, "payments").value());
+    const sql::Value row[] = {sql::Value::make_integer(6), sql::Value::make_bytes(message)};
+    Bytes value;
+    Bytes request_values;
+    sql::encode_row_key(table, row, key);
+    sql::encode_row_value(table, row, moved_value);
+    sql::encode_row_value(table, row, value, &request_values);
+    std::vector<sql::LargeValue> large_values;
+    sql::list_large_values(table, value, large_values);
+    const sql::LargeValue& large_value = large_values.at(0);
+    ValueReference reference = large_value.get_reference();
+    reference.position = {0, {kGibibyte}};
+    Bytes encoding;
+    sql::append_referenced_value(large_value, sql::ValueLocation::kStream, reference, encoding);
+    value.replace(large_value.encoding.data() - value.data(), large_value.encoding.size(), encoding);
+    store.put_row(tree, key, value);
+  });
+  commit_transaction(0, [&](TreeStore& store) { store.reencode_row(tree, key, moved_value); });
+  ASSERT_TRUE(send_request("a", WriteCheckpoint{view.applier.token, {{}, {{}, {}}, {7}}}));
+  const EpochCut cut{{1}, {ends[4], ends[5]}, {{Scn{5}, Scn{5}}}};
+  EXPECT_EQ(export_dropped_tail(*client, "a", view.record.revision, cut, file).value().lost_value_count, 1);
+  std::ifstream input(file.string() + ".rows");
+  EXPECT_TRUE(std::ranges::any_of(parse_lines(input), [&](const json& line) {
+    return line["type"] == "row" && line["values"] == json{{"id", "6"}, {"message", message}};
+  }));
+}
+
 TEST_F(RedoExportTest, WritesNoFileAfterTheSiteRecordHasChanged) {
   const auto tail = export_dropped_tail(*client, "a", view.record.revision - 1, std::nullopt, file);
   ASSERT_FALSE(tail);

@@ -328,6 +328,12 @@ Result<uint64_t> export_changed_rows(BlockingClient& client, const std::string& 
   std::vector<Bytes> catalog_values;
   TreeStore store(pages.get_context());
   sql::visit_table_records(store, [&](ByteSpan value) { catalog_values.emplace_back(value); });
+  // A dropped object leaves no row, so only the whole list shows what differs from the primary.
+  visit_object_descriptions(store, [&](const Json& description) {
+    Json line{{"type", "object"}, {"table", nullptr}};
+    line.update(description);
+    output << format_json(line) << '\n';
+  });
   const std::map<PageId, SnapshotPagePointer> diverged_pages = recovered_pages.fetch_diverged_pages();
   ExportState state{recovered_pages.has_copied_pages()};
   if (pages.is_incomplete()) state.first_damage = describe_damaged_page(pages.get_missing_pages().front());

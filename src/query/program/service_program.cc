@@ -2,6 +2,7 @@
 
 #include "query/program/statement_error.h"
 #include "query/sql/types/record_codec.h"
+#include "query/tree/annotation.h"
 #include "query/tree/page_allocator.h"
 #include "query/tree/tree_store.h"
 #include "query/tree/value_usage.h"
@@ -29,8 +30,12 @@ sql::ChangeStatus run_change_step(const ChangeStepArguments& arguments, const Ru
   const std::string zone_name(arguments.time_zone);
   const sql::TimeZone zone = sql::find_time_zone_version(zone_name, arguments.time_zone_checksum)
                                  .value_or(sql::TimeZone::make_unavailable(zone_name));
-  return sql::run_change_step(run, arguments.change_id, arguments.action, {arguments.transaction_time, zone},
-                              read_step_time(), {arguments.index_position, arguments.entries});
+  sql::ChangeStatus status =
+      sql::run_change_step(run, arguments.change_id, arguments.action, {arguments.transaction_time, zone},
+                           read_step_time(), {arguments.index_position, arguments.entries});
+  if (status.state == sql::ChangeState::kCompleted) annotate_statement(run, arguments.statement_text);
+  annotate_user_name(run, arguments.user_name);
+  return status;
 }
 
 Bytes compute_result(const DecodedProgram& program, const RunContext& run) {

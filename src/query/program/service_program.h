@@ -23,6 +23,9 @@ struct ChangeStepArguments {
   WallTime transaction_time{};
   ByteSpan time_zone = "UTC";
   uint32_t time_zone_checksum = 0;
+  // Each step records the user, and the one that completes the change also the text of the statement.
+  ByteSpan user_name;
+  ByteSpan statement_text;
   uint8_t index_position = 0;  // These two are for kLoad; see sql::ScannedEntries.
   ByteSpan entries;
 };

@@ -181,9 +181,9 @@ CommitResult run_online_schema_change(SessionContext& context, ProgramSubmitter&
       start_background_abort(context, derive_change_id(logged.random_seed));
     const uint64_t change_id = get_change_id(start_result);
     if (change_id == 0) return start_result;
-    std::optional<CommitResult> result =
-        change.complete_change({change_id, sql::ChangeAction::kAdvance, transaction_time,
-                                logged.time_zone.name, logged.time_zone.checksum});
+    std::optional<CommitResult> result = change.complete_change(
+        {change_id, sql::ChangeAction::kAdvance, transaction_time, logged.time_zone.name,
+         logged.time_zone.checksum, builder.get_user().name, logged.statement->text});
     if (!result) continue;
     if (has_status(*result, ProgramStatus::kCompleted)) result->output = std::move(start_result.output);
     return std::move(*result);

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include "common/base/serialization.h"
 #include "query/tree/node.h"
 #include "query/tree/stored_value.h"
 
@@ -21,7 +22,9 @@ static_assert(sizeof(AnnotationHeader) == 13);
 
 // The keys of consecutive entries with this operation, concatenated, are the old value of the next change.
 constexpr RowOperation kOldValueOperation{6};
-// The key of an entry with this operation is an EncodedRelocation.
+// The key of an entry with this operation is an EncodedRelocation, or empty. The values of those without a
+// key, concatenated, are encoded CatalogRowChanges. Release 0.7.0 skips these, whereas it refuses a new
+// operation.
 constexpr RowOperation kRelocationOperation{7};
 // An entry with this operation has no AnnotationHeader: only a size byte and the name of the user follow.
 constexpr RowOperation kUserOperation{8};
@@ -228,6 +231,28 @@ std::vector<std::string> list_statements(const Record& record) {
     statements.push_back(std::exchange(text, {}));
   }
   return statements;
+}
+
+void annotate_catalog_row_change(const RunContext& run, const CatalogRowChange& change) {
+  const Bytes encoded = encode_value(change);
+  for (size_t offset = 0; offset < encoded.size(); offset += kMaxInlineValueSize)
+    annotate_row_change(run, kRelocationOperation, kCatalogTree, {},
+                        ByteSpan(encoded).substr(offset, kMaxInlineValueSize));
+}
+
+Result<std::vector<CatalogRowChange>> decode_catalog_row_changes(const Record& record) {
+  std::vector<CatalogRowChange> changes;
+  Bytes encoded;
+  ByteSpan input = record.annotation;
+  while (const std::optional<AnnotationEntry> entry = take_entry(input)) {
+    if (entry->operation == kRelocationOperation && entry->key.empty()) encoded.append(entry->stored_value);
+  }
+  for (Decoder decoder(encoded); decoder.get_remaining_size() > 0;) {
+    decoder.read_value(changes.emplace_back());
+    if (decoder.is_truncated())
+      return make_error(ErrorCode::kCorruption, "malformed catalog annotation: scn={}", record.header.scn);
+  }
+  return changes;
 }
 
 void annotate_old_value(const RunContext& run, const TreeId& tree, ByteSpan value) {

@@ -36,12 +36,22 @@ struct RelocationEntry {
   ValuePosition new_position;
 };
 
+// A change of a catalog row that is not a table's, and so has no RowChange.
+struct CatalogRowChange {
+  Bytes key;
+  std::optional<Bytes> old_value;
+  std::optional<Bytes> value;
+};
+
 // `record` passed validate_records. `tree_stamp` selects the changes of one tree.
 [[nodiscard]] Result<std::vector<RowChange>> decode_row_changes(const Record& record,
                                                                 std::optional<uint64_t> tree_stamp = {});
 
 // `record` passed validate_records. Ends at a malformed entry.
 [[nodiscard]] std::vector<RelocationEntry> list_value_relocations(const Record& record);
+
+// In execution order. `record` passed validate_records. Releases up to 0.7.0 logged none.
+[[nodiscard]] Result<std::vector<CatalogRowChange>> decode_catalog_row_changes(const Record& record);
 
 // The user whose transaction `record` commits. Empty for a record of the system, or of an earlier release.
 [[nodiscard]] ByteSpan find_user_name(const Record& record);
@@ -51,6 +61,7 @@ struct RelocationEntry {
 
 // For a statement that has changed the catalog. `text` has no zero byte.
 void annotate_statement(const RunContext& run, std::string_view text);
+void annotate_catalog_row_change(const RunContext& run, const CatalogRowChange& change);
 // Does nothing for an empty `user_name`.
 void annotate_user_name(const RunContext& run, ByteSpan user_name);
 void annotate_value_relocation(const RunContext& run, const TreeId& tree, const RelocationEntry& relocation);

@@ -33,6 +33,13 @@ bool overwrite_value(const RunContext& run, const TreeId& tree, NodeEditor& leaf
   return true;
 }
 
+// `value` is empty for a delete.
+void annotate_catalog_write(TreeStore& store, ByteSpan key, std::optional<ByteSpan> value) {
+  annotate_catalog_row_change(
+      store.get_run(),
+      {Bytes(key), std::optional<Bytes>(store.find_value(kCatalogTree, key)), std::optional<Bytes>(value)});
+}
+
 }  // namespace
 
 void TreeStore::attach_run(const RunContext& run) {
@@ -112,14 +119,17 @@ void TreeStore::put_row(const TreeId& tree, ByteSpan key, ByteSpan value) {
 }
 
 void TreeStore::reencode_row(const TreeId& tree, ByteSpan key, ByteSpan value) {
+  if (tree == kCatalogTree) annotate_catalog_write(*this, key, value);
   if (const std::optional<RowPosition> position = locate_row(tree, key))
     write_row(tree, key, value, *position, false);
 }
 
 bool TreeStore::insert_derived_row(const TreeId& tree, ByteSpan key, ByteSpan value) {
   const std::optional<RowPosition> position = locate_row(tree, key);
-  if (position && !position->is_found) write_row(tree, key, value, *position, false);
-  return !position || !position->is_found;
+  if (!position || position->is_found) return !position;
+  if (tree == kCatalogTree) annotate_catalog_row_change(*run_, {Bytes(key), std::nullopt, Bytes(value)});
+  write_row(tree, key, value, *position, false);
+  return true;
 }
 
 bool TreeStore::insert_new_derived_row(const TreeId& tree, ByteSpan key, ByteSpan value) {
@@ -129,6 +139,7 @@ bool TreeStore::insert_new_derived_row(const TreeId& tree, ByteSpan key, ByteSpa
 }
 
 bool TreeStore::remove_row(const TreeId& tree, ByteSpan key, bool is_annotated) {
+  if (!is_annotated && tree == kCatalogTree) annotate_catalog_write(*this, key, std::nullopt);
   const std::optional<RowPosition> position = locate_row(tree, key, true);
   if (!position || !position->is_found || !open_leaf_for_write()) return false;
   row_buffer_.assign(key);

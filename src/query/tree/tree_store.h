@@ -50,11 +50,12 @@ class TreeStore {
   void prepare_bulk_insert(const TreeId& tree, ByteSpan key);
   // Inserts or replaces. A value of unchanged size logs only the bytes that differ.
   void put_row(const TreeId& tree, ByteSpan key, ByteSpan value);
-  // Like put_row for another encoding of an existing row. That is no change of data, so it has no annotation.
+  // Like put_row for another encoding of an existing row. That is no change of data, so it has no RowChange.
   void reencode_row(const TreeId& tree, ByteSpan key, ByteSpan value);
   // Returns whether `key` existed.
   bool erase_row(const TreeId& tree, ByteSpan key) { return remove_row(tree, key, true); }
-  // For a row that other rows determine, such as an index entry. These changes have no annotation.
+  // For a row that other rows determine, such as an index entry. These changes have no RowChange. In
+  // the catalog tree, they and reencode_row log a CatalogRowChange instead.
   [[nodiscard]] bool insert_derived_row(const TreeId& tree, ByteSpan key, ByteSpan value);
   // The same if the caller knows that `key` is absent, which saves the search of a bucket. It may return true
   // for an existing key, and the tree is then corrupt.

@@ -6,6 +6,7 @@
 #include "query/sql/executor/query_state.h"
 #include "query/sql/routine/routine_frame.h"
 #include "query/sql/types/computation.h"
+#include "query/tree/annotation.h"
 
 namespace redoguard::sql {
 namespace {
@@ -170,6 +171,7 @@ uint64_t execute_truncation(Execution& execution, std::string_view text) {
   }
   for (const WriteTarget* target : targets) run_statement_triggers(execution, *target, true);
   truncate_tables(statement, names, node.restart_seqs != 0);
+  annotate_statement(statement.store.get_run(), text);
   for (const WriteTarget* target : targets) run_statement_triggers(execution, *target, false);
   return 0;
 }
