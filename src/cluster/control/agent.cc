@@ -121,8 +121,8 @@ class Agent::Implementation {
       state.view->record.control_state.clear();
     }
     const std::optional<ClusterRecord>& record = observer_.get_newest_record();
-    if (record && state.view && record->configuration.primary_site == identity_.site &&
-        record->configuration.epoch == state.view->record.configuration.epoch) {
+    if (record && state.view && record->configuration.epoch == state.view->record.configuration.epoch &&
+        record->configuration.primary_site == state.view->record.configuration.primary_site) {
       state.branch = get_history_branch(*record);
     }
     on_state_(state);

@@ -3,6 +3,10 @@
 namespace redoguard {
 namespace {
 
+// After the loss of the store, the path grows to this many slots before generations are issued again.
+constexpr int kMaxSlotCountWithoutGenerations = 4;
+constexpr uint32_t kSkippedGenerationCount = 1024;
+
 void assign_site_slots(BranchRecord& branch, const std::vector<SiteTopology>& sites) {
   const auto assigned_count = std::ssize(branch.site_slots);
   for (const SiteTopology& site : sites) {
@@ -16,6 +20,19 @@ void assign_site_slots(BranchRecord& branch, const std::vector<SiteTopology>& si
 HistoryBranch get_history_branch(const ClusterRecord& record) {
   return {static_cast<uint32_t>(record.configuration.database_id.value), record.branch.generation,
           record.branch.path};
+}
+
+DatabaseId make_restored_database_id(const ClusterRecord& original, uint64_t random_bits) {
+  return {random_bits << 32 | get_history_branch(original).database_tag};
+}
+
+BranchRecord get_restored_branch(const ClusterRecord& original, Scn scn) {
+  const auto may_precede_scn = [scn](const EpochRecord& epoch) {
+    return !epoch.promotion.is_lossless && epoch.complete_scn < scn;
+  };
+  const bool may_follow_loss =
+      original.get_first_epoch() > Epoch{1} || std::ranges::any_of(original.history, may_precede_scn);
+  return may_follow_loss ? original.branch : BranchRecord{};
 }
 
 void begin_branch(BranchRecord& branch, const std::vector<SiteTopology>& sites, const std::string& site) {
@@ -35,7 +52,12 @@ void begin_branch(BranchRecord& branch, const std::vector<SiteTopology>& sites, 
 
 void update_branch(BranchRecord& branch, const std::vector<SiteTopology>& sites, bool is_written_to_store) {
   assign_site_slots(branch, sites);
-  if (is_written_to_store && branch.child_generation == 0) branch.child_generation = ++branch.last_generation;
+  if (!is_written_to_store || branch.child_generation != 0) return;
+  if (branch.last_generation == kUnknownGeneration) {
+    if (branch.path >> ((kMaxSlotCountWithoutGenerations - 1) * HistoryBranch::kSlotBitCount) == 0) return;
+    branch.last_generation = branch.generation + kSkippedGenerationCount;
+  }
+  branch.child_generation = ++branch.last_generation;
 }
 
 bool needs_branch_update(const ClusterRecord& record, const std::vector<SiteTopology>& sites) {
@@ -45,7 +67,8 @@ bool needs_branch_update(const ClusterRecord& record, const std::vector<SiteTopo
 }
 
 void supersede_branch(BranchRecord& branch, const BranchRecord& fork) {
-  branch.last_generation = std::max(branch.last_generation, fork.last_generation);
+  const auto [lower, higher] = std::minmax({branch.last_generation, fork.last_generation});
+  branch.last_generation = lower == kUnknownGeneration ? lower : higher;
   // The fork may be a child of this branch, whose site could otherwise get the same value again.
   if (fork.generation != branch.generation || fork.path != branch.path) branch.child_generation = 0;
 }

@@ -5,12 +5,21 @@
 // - A branch gets a number for its children through the store, which issues no number twice. The children
 //   have that generation, and differ in the slots of their sites.
 // - Until then, a child extends the path of its parent by the slot of its site.
+// - A new store cannot know the numbers that its lost predecessor has issued to other branches. So it issues
+//   none until the path is long, and then skips more of them than there can have been forced promotions.
 
 #include "cluster/control/cluster_record.h"
 
 namespace redoguard {
 
+// The BranchRecord::last_generation of a branch whose store has been lost.
+inline constexpr uint32_t kUnknownGeneration = 0;
+
 [[nodiscard]] HistoryBranch get_history_branch(const ClusterRecord& record);
+// A restored database continues the sequences as the original would have at `scn`. Their stored states do not
+// suffice, because a forced promotion skips the values of lost commits only at the next reservation.
+[[nodiscard]] DatabaseId make_restored_database_id(const ClusterRecord& original, uint64_t random_bits);
+[[nodiscard]] BranchRecord get_restored_branch(const ClusterRecord& original, Scn scn);
 // Called for the record that begins the epoch of a promotion of `site` that is not lossless.
 void begin_branch(BranchRecord& branch, const std::vector<SiteTopology>& sites, const std::string& site);
 // Called for each new record. `is_written_to_store` means that it exists only if the store accepts it.

@@ -59,5 +59,37 @@ TEST(BranchRulesTest, LongPathOverflowsUntilTheNextGeneration) {
   EXPECT_EQ(BranchKey(record.generation, record.path), BranchKey(2, 1));
 }
 
+TEST(BranchRulesTest, NewStoreIssuesNoGenerationOfTheLostOne) {
+  const std::vector<SiteTopology> sites{{"a"}, {"c"}};
+  BranchRecord city;
+  BranchRecord survivor = city;
+  std::set<BranchKey> branches;
+  const auto promote_repeatedly = [&](BranchRecord& record) {
+    for (int count = 0; count < 40; ++count) {
+      update_branch(record, sites, true);
+      begin_branch(record, sites, "a");
+      ASSERT_NE(record.path, HistoryBranch::kOverflowPath);
+      ASSERT_TRUE(branches.emplace(record.generation, record.path).second) << "count=" << count;
+    }
+  };
+  promote_repeatedly(city);
+  begin_branch(survivor, sites, "c");
+  survivor.last_generation = kUnknownGeneration;
+  promote_repeatedly(survivor);
+}
+
+TEST(BranchRulesTest, RestoreKeepsTheBranchOfAForcedPromotionThatPrecedesItsTarget) {
+  ClusterRecord original;
+  original.configuration = {.database_id = {0x7'0000'0005}, .epoch = {2}};
+  original.history = {{{.is_lossless = true}}, {{.is_lossless = false}, Scn{100}}};
+  begin_branch(original.branch, {{"a"}}, "a");
+  ClusterRecord restored;
+  restored.configuration.database_id = make_restored_database_id(original, 9);
+  EXPECT_NE(restored.configuration.database_id, original.configuration.database_id);
+  restored.branch = get_restored_branch(original, {101});
+  EXPECT_EQ(get_history_branch(restored), get_history_branch(original));
+  EXPECT_EQ(get_restored_branch(original, {100}), BranchRecord{});
+}
+
 }  // namespace
 }  // namespace redoguard

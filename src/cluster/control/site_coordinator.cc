@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/control/branch_rules.h"
 #include "cluster/control/export_rules.h"
 #include "cluster/control/fence_rules.h"
 #include "cluster/control/messages.h"
@@ -298,6 +299,15 @@ bool SiteCoordinator::is_store_behind(const ClusterRecord& record) const {
 
 // Usually the snapshot is merely outdated; then the condition fails and the transaction refreshes it.
 Task<StepResult> SiteCoordinator::restore_stored_record(const RoleInputs& inputs) {
+  // A new store replaces one that may have served a branch of which this site has never learned.
+  if (inputs.record.is_detached && !context_.observer.get_snapshot().record &&
+      inputs.record.branch.last_generation != kUnknownGeneration) {
+    if (inputs.record.get_next_primary() != inputs.site) co_return context_.get_idle_delay();
+    ClusterRecord next = inputs.record;
+    next.branch.last_generation = kUnknownGeneration;
+    auto task = context_.commit_record(inputs, std::move(next));
+    co_return co_await task;
+  }
   StoreTransaction write{{{kRecordKey, context_.observer.get_snapshot().record_revision}},
                          {{kRecordKey, encode_control_value(inputs.record)}, {kReleasedRecordKey, {}}}};
   auto task = context_.observer.execute_transaction(std::move(write));

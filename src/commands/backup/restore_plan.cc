@@ -1,6 +1,7 @@
 #include "commands/backup/restore_plan.h"
 
 #include "cluster/control/agent_settings.h"
+#include "cluster/control/branch_rules.h"
 #include "cluster/control/epoch_history.h"
 #include "commands/backup/archived_redo.h"
 #include "commands/backup/time_search.h"
@@ -53,6 +54,7 @@ ClusterRecord make_restored_record(const RestorePlan& plan, const Config& config
                                    WallTime now) {
   const ClusterRecord original = plan.series.decode_record();
   ClusterRecord record{copy.get_configuration()};
+  record.branch = get_restored_branch(original, plan.scn);
   ClusterConfiguration& configuration = record.configuration;
   const EpochCut last_cut{plan.last_epoch, copy.get_tails(),
                           ScnVector::make_uniform(plan.scn, configuration.stream_count)};

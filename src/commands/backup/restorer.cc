@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/control/branch_rules.h"
 #include "commands/admin/initialize.h"
 #include "commands/backup/intact_catalog.h"
 #include "commands/backup/site_loader.h"
@@ -91,7 +92,8 @@ class Restorer {
     get_value(get_process_versions().adopt_version(
         std::max(directory_.get_cluster_version(), get_active_version())));
     std::deque<SiteLoader> loaders;
-    DatabaseId database_id{cluster_.generate_identifier()};
+    DatabaseId database_id =
+        make_restored_database_id(plan_.series.decode_record(), cluster_.generate_identifier());
     progress_ = 0;
     for (const auto& [site, status] : state.statuses) {
       loaders.emplace_back(cluster_, directory_, plan_, site, status);

@@ -65,7 +65,7 @@ class Engine {
     // `mode` is kUnavailable only because a lease of this primary instance has just expired. Statements wait
     // for the renewal, and so should a login.
     bool expects_lease_renewal = false;
-    // Only a primary has one. It changes before the first commit of another branch.
+    // Absent during a change of the epoch. It changes before the first commit of another branch.
     std::optional<HistoryBranch> branch = HistoryBranch{};
   };
 

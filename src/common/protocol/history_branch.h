@@ -13,7 +13,7 @@ struct HistoryBranch {
   // The `path` of a promotion that exceeds the number of slots or the length of a path. It is not unique.
   static constexpr uint64_t kOverflowPath = UINT64_MAX;
 
-  uint32_t database_tag = 0;  // Differs after a restore from a backup.
+  uint32_t database_tag = 0;  // A restore keeps it, except in releases up to 0.7.0.
   uint32_t generation = 0;
   // The slots, from 1, of the sites that were promoted in this generation. The last one has the lowest bits.
   uint64_t path = 0;

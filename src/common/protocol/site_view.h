@@ -82,7 +82,7 @@ struct InstanceState {
   Duration apply_stall_time{};  // The same for the loops of the applier.
   bool is_rejoining = false;    // The membership has just ended, and no known fault prevents a new one.
   bool reaches_other_site = false;      // Otherwise the instance would not learn of a promotion.
-  std::optional<HistoryBranch> branch;  // Of the view's epoch, if the site is its primary.
+  std::optional<HistoryBranch> branch;  // Of the view's epoch, if that is the newest.
 };
 
 }  // namespace redoguard
