@@ -255,3 +255,39 @@ def test_rewind_does_not_repeat_a_signal(shared_cluster):
         assert fetch_value(sender, "SELECT pg_terminate_backend(%s)", process_id)
         wait_for_log_line(shared_cluster, "a.1", f"signal=terminate target_pid={process_id}")
         assert shared_cluster.read_log("a.1").count(f"signal=cancel target_pid={process_id}") == 2
+
+
+def test_access_to_sessions_follows_the_acting_role(shared_cluster):
+    def connect_as_alice():
+        return shared_cluster.connect("a.2", user="alice", password="secret")
+
+    def has_access(connection, target, prefix):
+        process_id = target.info.backend_pid
+        is_visible = fetch_value(connection, f"SELECT {prefix}_read_state(%s)", process_id) is not None
+        try:
+            is_signalled = fetch_value(connection, f"SELECT {prefix}_cancel(%s)", process_id)
+        except psycopg.errors.InsufficientPrivilege:
+            is_signalled = False
+        assert is_visible == is_signalled
+        return is_visible
+
+    with shared_cluster.connect() as admin:
+        admin.execute("CREATE USER alice PASSWORD 'secret'; CREATE ROLE bob")
+        for prefix, option in (("invoker", ""), ("bob", "SECURITY DEFINER")):
+            for name, result_type, query in (
+                (f"{prefix}_read_state", "text", "SELECT state FROM pg_stat_activity WHERE pid = $1"),
+                (f"{prefix}_cancel", "bool", "SELECT pg_cancel_backend($1)"),
+            ):
+                admin.execute(f"CREATE FUNCTION {name}(int) RETURNS {result_type} {option} LANGUAGE sql "
+                              f"AS '{query}'; ALTER FUNCTION {name} OWNER TO bob")
+        with connect_as_alice() as dropped:
+            admin.execute("DROP ROLE alice; CREATE USER alice PASSWORD 'secret'")
+            with connect_as_alice() as target:
+                assert not has_access(dropped, target, "invoker")
+                assert has_access(admin, target, "invoker")
+                assert not has_access(admin, target, "bob")
+                admin.execute("SET ROLE bob")
+                assert not has_access(admin, target, "invoker")
+                admin.execute("SET ROLE alice")
+                assert has_access(admin, target, "invoker")
+        admin.execute("RESET ROLE; DROP OWNED BY bob; DROP ROLE alice, bob")

@@ -59,6 +59,7 @@ class ClientConnection final : InputSource, SessionClient, RegisteredSession {
   void run_session(SessionEnvironment& environment, const AdmittedClient& client) {
     SessionContext& context =
         session_.emplace(environment, static_cast<SessionClient&>(*this), client.identity).get_context();
+    context.variables.set_login_schema(client.user_schema);
     for (const sql::RoleSetting& setting : client.role_settings) {
       // A value such as a time zone may be unknown on this machine, which must not prevent the login.
       if (const auto error = capture_statement_error(
@@ -67,7 +68,8 @@ class ClientConnection final : InputSource, SessionClient, RegisteredSession {
     }
     for (const auto& [name, value] : client.variables) context.variables.set_variable(name, value, false);
     context.variables.finish_startup();
-    const SessionRegistry::Key key = server_.session_registry.add_session(*this, client.identity.user_name);
+    const SessionRegistry::Key key =
+        server_.session_registry.add_session(*this, {client.identity.role_id, client.identity.user_name});
     context.process_id = key.process_id;
     log_session_event(
         context, "login",

@@ -45,6 +45,35 @@ TEST_F(RoleTest, StartupOptionsOverrideTheSettingsOfTheRole) {
               HasSubstr("D(70s)"));
 }
 
+TEST_F(RoleTest, LoginFindsTheSchemaOfItsRole) {
+  create_teller("SELECT");
+  run_as_administrator(
+      "CREATE SCHEMA teller AUTHORIZATION teller; CREATE TABLE teller.accounts (id int);"
+      "GRANT SELECT ON teller.accounts TO teller");
+  EXPECT_THAT(
+      connect_teller().run_query("SET ROLE teller; RESET ROLE; RESET ALL; SELECT count(*) FROM accounts"),
+      HasSubstr("D(0)"));
+}
+
+TEST_F(RoleTest, DroppedRoleCreatesNothing) {
+  run_as_administrator("CREATE USER teller PASSWORD 'first'; GRANT CREATE ON SCHEMA public TO PUBLIC");
+  WireClient teller = connect_teller();
+  run_as_administrator("DROP ROLE teller");
+  for (const char* query : {"CREATE TABLE notes (id int)", "CREATE SEQUENCE numbers",
+                            "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC"})
+    EXPECT_EQ(teller.run_query(query), "E(42704) Z(I)") << query;
+}
+
+TEST_F(RoleTest, OwnerIsARoleOrANameOfTheUsersFile) {
+  create_teller("SELECT");
+  EXPECT_EQ(connect_client().run_query("ALTER TABLE accounts OWNER TO misspelt"), "E(42704) Z(I)");
+  for (const char* name : {"teller", "writer", "teller", "redoguard"}) {
+    run_as_administrator(fmt::format("ALTER TABLE accounts OWNER TO {}", name));
+    EXPECT_THAT(connect_client().run_query("SELECT tableowner FROM pg_tables WHERE tablename = 'accounts'"),
+                HasSubstr(std::string_view(name) == "teller" ? "D(teller)" : "D(writer)"));
+  }
+}
+
 TEST_F(RoleTest, RevocationAppliesToCachedPlansOfEveryPath) {
   create_teller("SELECT, UPDATE");
   WireClient teller = connect_teller();

@@ -15,8 +15,8 @@ uint32_t generate_random_integer() {
 SessionRegistry::SessionRegistry(uint8_t instance_number)
     : base_process_id_(instance_number * kProcessIdsPerInstance), last_number_(generate_random_integer()) {}
 
-SessionRegistry::Key SessionRegistry::add_session(RegisteredSession& session, const std::string& user_name) {
-  const Entry entry{&session, std::this_thread::get_id(), user_name, generate_random_integer()};
+SessionRegistry::Key SessionRegistry::add_session(RegisteredSession& session, SessionOwner owner) {
+  const Entry entry{&session, std::this_thread::get_id(), std::move(owner), generate_random_integer()};
   const std::lock_guard lock(mutex_);
   do {
     last_number_ = last_number_ % (kProcessIdsPerInstance - 1) + 1;
@@ -35,7 +35,7 @@ SignalOutcome SessionRegistry::deliver_signal(const SignalRequest& request) {
   if (found == entries_.end()) return SignalOutcome::kNotFound;
   const Entry& entry = found->second;
   if ((request.secret && *request.secret != entry.secret) ||
-      (request.user_name && *request.user_name != entry.user_name)) {
+      (request.owner && !request.owner->is_same_owner(entry.owner))) {
     return SignalOutcome::kDenied;
   }
   entry.session->receive_signal(request.signal);

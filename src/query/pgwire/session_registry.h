@@ -29,7 +29,7 @@ class SessionRegistry {
   explicit SessionRegistry(uint8_t instance_number);
 
   // These are called on the session's thread. `session` must stay valid until remove_session.
-  [[nodiscard]] Key add_session(RegisteredSession& session, const std::string& user_name);
+  [[nodiscard]] Key add_session(RegisteredSession& session, SessionOwner owner);
   void remove_session(uint32_t process_id);
 
   SignalOutcome deliver_signal(const SignalRequest& request);
@@ -40,7 +40,7 @@ class SessionRegistry {
   struct Entry {
     RegisteredSession* session = nullptr;
     std::thread::id thread_id;
-    std::string user_name;
+    SessionOwner owner;
     uint32_t secret = 0;
   };
 

@@ -37,7 +37,7 @@ sql::SessionDescription make_session_description(Session& session, const ClientA
     details.wait_event = activity.is_active ? "Writer" : "ClientRead";
   }
   return {context.process_id, context.identity.user_name, context.variables.get_text("application_name"),
-          std::move(details)};
+          std::move(details), context.identity.role_id};
 }
 
 }  // namespace redoguard

@@ -2,6 +2,7 @@
 
 #include "query/program/backend_messages.h"
 #include "query/program/statement_error.h"
+#include "query/sql/access/plan_access.h"
 #include "query/tree/stored_value.h"
 #include "query/tree/tree_store.h"
 
@@ -182,9 +183,11 @@ std::optional<Bytes> run_on_accessed_rows(std::vector<AccessedRow> rows, const P
   const std::optional<sql::SqlError> error = capture_statement_error([&] {
     for (const LoggedStatement& logged : statements) {
       // Privileges are in the catalog, which only the writer has read; it has done so for a lookup.
-      if (lookup == nullptr && builder.get_role_id(logged) != sql::kAdministratorRoleId)
-        return output.reset();
       const sql::PlanPointer plan = cache.get_statement(logged)->plan;
+      if (lookup == nullptr &&
+          (builder.get_role_id(logged) != sql::kAdministratorRoleId ||
+           (plan != nullptr && !plan->access->is_known_to_allow(sql::kAdministratorRoleId))))
+        return output.reset();
       if (logged.action != StatementAction::kReport || logged.reserves_rows || plan == nullptr ||
           sql::writes_other_keys(*plan) || plan->random_call_count > 0 ||
           !run_statement(logged, *plan, builder.get_parameters(logged.parameters), transaction_time,

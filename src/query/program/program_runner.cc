@@ -168,11 +168,12 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
         encode_session_call(SessionCallKind::kFetchReplicationRows));
   }
   uint32_t get_process_id() override { return get_answers().process_id; }
-  std::vector<sql::InstanceSessions> fetch_site_sessions() override {
+  std::vector<sql::InstanceSessions> fetch_site_sessions(const sql::ActingRole& /*role*/) override {
     return replay_call<std::vector<sql::InstanceSessions>>(
         encode_session_call(SessionCallKind::kFetchSiteSessions));
   }
-  bool signal_session(int32_t process_id, sql::SessionSignal signal) override {
+  bool signal_session(const sql::ActingRole& /*role*/, int32_t process_id,
+                      sql::SessionSignal signal) override {
     return replay_call<bool>(encode_session_call(SessionCallKind::kSignalSession, process_id, signal));
   }
   std::string get_user_name() override { return get_answers().user_name; }

@@ -69,9 +69,17 @@ void describe_lock_waits(SessionContext& context, std::vector<sql::InstanceSessi
   }
 }
 
+// nullopt if `role` has access to all sessions.
+std::optional<SessionOwner> find_accessible_owner(const SessionIdentity& identity,
+                                                  const sql::ActingRole& role) {
+  if (role.id == identity.role_id ? identity.is_administrator : role.is_superuser()) return std::nullopt;
+  return SessionOwner{role.id, identity.user_name};
+}
+
 }  // namespace
 
-std::vector<sql::InstanceSessions> list_visible_sessions(SessionContext& context) {
+std::vector<sql::InstanceSessions> list_visible_sessions(SessionContext& context,
+                                                         const sql::ActingRole& role) {
   const auto listing = context.await_cancellable<SiteSessions::Listing>(
       [&](auto callback) { get_site_sessions(context).list_sessions(std::move(callback)); });
   std::vector<sql::InstanceSessions> instances;
@@ -88,20 +96,21 @@ std::vector<sql::InstanceSessions> list_visible_sessions(SessionContext& context
     }
   }
   describe_lock_waits(context, instances);
+  const std::optional<SessionOwner> owner = find_accessible_owner(context.identity, role);
   for (sql::InstanceSessions& instance : instances) {
     for (sql::SessionDescription& session : instance.sessions) {
-      if (!context.identity.is_administrator && session.user_name != context.identity.user_name)
-        session.details.reset();
+      if (owner && !owner->is_same_owner({session.role_id, session.user_name})) session.details.reset();
     }
   }
   return instances;
 }
 
-bool send_session_signal(SessionContext& context, int32_t process_id, sql::SessionSignal signal) {
+bool send_session_signal(SessionContext& context, const sql::ActingRole& role, int32_t process_id,
+                         sql::SessionSignal signal) {
   if (context.delivered_signals.skip_delivery(process_id, signal)) return true;
   const std::string_view action = signal == sql::SessionSignal::kCancel ? "cancel" : "terminate";
-  SignalRequest request{static_cast<uint32_t>(process_id), signal};
-  if (!context.identity.is_administrator) request.user_name = context.identity.user_name;
+  SignalRequest request{static_cast<uint32_t>(process_id), signal,
+                        find_accessible_owner(context.identity, role)};
   // Before the wait, which a cancellation can end although the signal is delivered.
   log_session_event(context, "signal requested", fmt::format("signal={} target_pid={}", action, process_id));
   const auto outcome = context.await_cancellable<Result<SignalOutcome>>(

@@ -1,6 +1,6 @@
 #pragma once
 
-// pg_stat_activity, pg_cancel_backend and pg_terminate_backend. A user who is no administrator has access
+// pg_stat_activity, pg_cancel_backend and pg_terminate_backend. A role that is no administrator has access
 // only to its own sessions. Functions wait for other instances, append warnings, and throw sql::SqlError.
 
 #include "query/session/session_context.h"
@@ -8,9 +8,10 @@
 
 namespace redoguard {
 
-[[nodiscard]] std::vector<sql::InstanceSessions> list_visible_sessions(SessionContext& context);
+[[nodiscard]] std::vector<sql::InstanceSessions> list_visible_sessions(SessionContext& context,
+                                                                       const sql::ActingRole& role);
 // Returns false if no session has `process_id`.
-[[nodiscard]] bool send_session_signal(SessionContext& context, int32_t process_id,
-                                       sql::SessionSignal signal);
+[[nodiscard]] bool send_session_signal(SessionContext& context, const sql::ActingRole& role,
+                                       int32_t process_id, sql::SessionSignal signal);
 
 }  // namespace redoguard

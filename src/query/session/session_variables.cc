@@ -138,9 +138,15 @@ std::string normalize_date_style(const Assignment& assignment) {
   return std::string(assignment.default_text);
 }
 
+size_t find_variable_index(std::string_view name);
+
+void set_search_path_prefix(VariableValues& values, std::string_view search_path) {
+  const std::string& user_schema = *values.texts[find_variable_index(sql::kUserSchemaVariable)];
+  values.search_path_prefix = sql::make_search_path_prefix(sql::parse_search_path(search_path, user_schema));
+}
+
 std::string normalize_search_path(const Assignment& assignment) {
-  assignment.values.search_path_prefix =
-      sql::make_search_path_prefix(sql::parse_search_path(assignment.value));
+  set_search_path_prefix(assignment.values, assignment.value);
   return std::string(assignment.value);
 }
 
@@ -215,6 +221,7 @@ constexpr auto kDefinitions = std::to_array<VariableDefinition>({
     {"synchronous_commit", "on", accept_only_default},
     {"TimeZone", "UTC", normalize_time_zone, true},
     {"transaction_timeout", "0", accept_only_default},
+    {sql::kUserSchemaVariable, "", nullptr},
     {"xmloption", "content", accept_only_default},
 });
 
@@ -225,12 +232,21 @@ size_t find_variable_index(std::string_view name) {
   sql::throw_unsupported(fmt::format(R"(configuration parameter "{}")", name));
 }
 
+void set_user_schema(VariableValues& values, std::string_view schema) {
+  values.texts[find_variable_index(sql::kUserSchemaVariable)] = std::make_shared<std::string>(schema);
+  set_search_path_prefix(values, *values.texts[find_variable_index("search_path")]);
+}
+
 std::shared_ptr<const VariableValues> replace_role(const std::shared_ptr<const VariableValues>& values,
-                                                   std::optional<sql::RoleId> id, std::string_view name) {
-  if (values->assumed_role_id == id) return values;
+                                                   std::optional<sql::RoleId> id, std::string_view name,
+                                                   std::string_view user_schema) {
+  if (values->assumed_role_id == id &&
+      *values->texts[find_variable_index(sql::kUserSchemaVariable)] == user_schema)
+    return values;
   auto changed = std::make_shared<VariableValues>(*values);
   changed->assumed_role_id = id;
   changed->texts[find_variable_index("role")] = std::make_shared<std::string>(name);
+  set_user_schema(*changed, user_schema);
   return changed;
 }
 
@@ -278,7 +294,7 @@ void SessionVariables::set_variable(std::string_view name, std::optional<std::st
   const size_t index = find_variable_index(name);
   // The session's user never changes, and resetting it also resets the role.
   if (!value && (kDefinitions[index].name == "session_authorization" || kDefinitions[index].name == "role"))
-    return assume_role(std::nullopt, "none", is_local);
+    return reset_role(is_local);
   const std::string_view text = value.value_or(*initial_->texts[index]);
   current_ = assign_variable(*current_, index, text);
   if (!is_local) uncommitted_ = assign_variable(*uncommitted_, index, text);
@@ -301,15 +317,29 @@ SessionVariables::ValuesPointer SessionVariables::assign_variable(const Variable
   return changed;
 }
 
-void SessionVariables::assume_role(std::optional<sql::RoleId> id, std::string_view name, bool is_local) {
-  current_ = replace_role(current_, id, name);
-  if (!is_local) uncommitted_ = replace_role(uncommitted_, id, name);
+void SessionVariables::set_login_schema(std::string_view schema) {
+  current_ = replace_role(current_, std::nullopt, "none", schema);
+  finish_startup();
+}
+
+void SessionVariables::assume_role(std::optional<sql::RoleId> id, std::string_view name,
+                                   std::string_view user_schema, bool is_local) {
+  current_ = replace_role(current_, id, name, user_schema);
+  if (!is_local) uncommitted_ = replace_role(uncommitted_, id, name, user_schema);
+}
+
+void SessionVariables::reset_role(bool is_local) {
+  assume_role(std::nullopt, "none", *initial_->texts[find_variable_index(sql::kUserSchemaVariable)],
+              is_local);
 }
 
 void SessionVariables::reset_all_variables() {
-  const size_t index = find_variable_index("role");
-  current_ = replace_role(initial_, current_->assumed_role_id, *current_->texts[index]);
-  uncommitted_ = replace_role(initial_, uncommitted_->assumed_role_id, *uncommitted_->texts[index]);
+  for (ValuesPointer* values : {&current_, &uncommitted_}) {
+    const VariableValues& old_values = **values;
+    *values =
+        replace_role(initial_, old_values.assumed_role_id, *old_values.texts[find_variable_index("role")],
+                     *old_values.texts[find_variable_index(sql::kUserSchemaVariable)]);
+  }
 }
 
 void SessionVariables::finish_startup() { initial_ = committed_ = uncommitted_ = current_; }

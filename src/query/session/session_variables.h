@@ -40,8 +40,13 @@ class SessionVariables {
 
   // Without `value`, restores the value from the start of the session.
   void set_variable(std::string_view name, std::optional<std::string_view> value, bool is_local);
+  // What "$user" in search_path stands for without SET ROLE. Call it before the other changes at startup.
+  void set_login_schema(std::string_view schema);
   // The only way to change the variable role; the caller has checked the membership. "none" has no `id`.
-  void assume_role(std::optional<sql::RoleId> id, std::string_view name, bool is_local);
+  // `user_schema` is empty unless a schema has the name of the role.
+  void assume_role(std::optional<sql::RoleId> id, std::string_view name, std::string_view user_schema,
+                   bool is_local);
+  void reset_role(bool is_local);
   // As in PostgreSQL, it keeps the role.
   void reset_all_variables();
   // Makes the current values those that RESET restores.

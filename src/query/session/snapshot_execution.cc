@@ -473,16 +473,17 @@ void SnapshotExecution::check_session_access() {
   sql::throw_unsupported("a query on both sessions and the schema in a transaction that may write");
 }
 
-std::vector<sql::InstanceSessions> SnapshotExecution::fetch_site_sessions() {
+std::vector<sql::InstanceSessions> SnapshotExecution::fetch_site_sessions(const sql::ActingRole& role) {
   check_session_access();
   return record_call(encode_session_call(SessionCallKind::kFetchSiteSessions),
-                     [this] { return list_visible_sessions(context_); });
+                     [&] { return list_visible_sessions(context_, role); });
 }
 
-bool SnapshotExecution::signal_session(int32_t process_id, sql::SessionSignal signal) {
+bool SnapshotExecution::signal_session(const sql::ActingRole& role, int32_t process_id,
+                                       sql::SessionSignal signal) {
   check_session_access();
   return record_call(encode_session_call(SessionCallKind::kSignalSession, process_id, signal),
-                     [&] { return send_session_signal(context_, process_id, signal); });
+                     [&] { return send_session_signal(context_, role, process_id, signal); });
 }
 
 std::string SnapshotExecution::get_user_name() {

@@ -76,8 +76,8 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions, sql::Sequen
   Scn wait_for_scn(Scn scn) override;
   std::vector<sql::ReplicationRow> fetch_replication_rows() override;
   uint32_t get_process_id() override;
-  std::vector<sql::InstanceSessions> fetch_site_sessions() override;
-  bool signal_session(int32_t process_id, sql::SessionSignal signal) override;
+  std::vector<sql::InstanceSessions> fetch_site_sessions(const sql::ActingRole& role) override;
+  bool signal_session(const sql::ActingRole& role, int32_t process_id, sql::SessionSignal signal) override;
   std::string get_user_name() override;
   std::string get_database_name() override;
   std::string get_setting(std::string_view name) override;

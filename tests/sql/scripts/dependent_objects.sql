@@ -96,3 +96,6 @@ ALTER TABLE tenant_10483.users OWNER TO user_50379
 SELECT pg_get_userbyid(relowner) FROM pg_class WHERE relnamespace = 'tenant_10483'::regnamespace
 DROP SCHEMA tenant_6234, tenant_10483 CASCADE
 DROP ROLE service_1929, user_50379
+-- A function keeps its volatility.
+CREATE FUNCTION get_constant() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1'
+SELECT provolatile, pg_get_functiondef(oid) FROM pg_proc WHERE proname = 'get_constant'

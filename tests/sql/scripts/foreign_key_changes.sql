@@ -35,3 +35,8 @@ CREATE TABLE orders_1 PARTITION OF orders (FOREIGN KEY (original) REFERENCES ord
 INSERT INTO orders VALUES (1, NULL), (2, 1)
 DELETE FROM orders WHERE id = 1
 SELECT * FROM orders
+-- A mode of SET CONSTRAINTS cannot follow a rename.
+BEGIN
+SET CONSTRAINTS old_key IMMEDIATE
+unsupported: ALTER TABLE children RENAME CONSTRAINT old_key TO new_key
+ROLLBACK

@@ -7,6 +7,7 @@
 
 #include "query/sql/access/access_list.h"
 #include "query/sql/catalog/object_store.h"
+#include "query/sql/functions/session_description.h"
 #include "query/sql/parser/parse_tree.h"
 #include "query/sql/types/array.h"
 #include "query/sql/types/text.h"
@@ -15,11 +16,8 @@
 namespace redoguard::sql {
 namespace {
 
-// The users of the users file appear as one role, under the name of the session's user if it is one of them.
 std::string get_administrator_name(SystemExecution& execution) {
-  std::string name = execution.get_session().get_setting("session_authorization");
-  if (find_role_by_name(execution.schema.get_store(), name)) name = "redoguard";
-  return name;
+  return get_shown_role_name(execution.schema.get_store(), kAdministratorRoleId, execution.context);
 }
 
 RoleRecord get_shown_role(SystemExecution& execution, RoleId id) {
@@ -144,6 +142,11 @@ bool has_privilege(SystemExecution& execution, const Securable& object, Privileg
   TreeStore& store = execution.schema.get_store();
   const RoleRights rights(store, execution.context.role_id);
   return (read_access_list(store, object).get_privileges(rights) & privileges) != 0;
+}
+
+ActingRole make_acting_role(SystemExecution& execution) {
+  const RoleId id = execution.context.role_id;
+  return {id, [&execution, id] { return RoleRights(execution.schema.get_store(), id).is_superuser; }};
 }
 
 AccessCells describe_system_schema_access(SystemExecution& execution) {

@@ -18,6 +18,8 @@ struct AccessCells {
                                           std::string_view column = {});
 // For pg_catalog and information_schema.
 [[nodiscard]] AccessCells describe_system_schema_access(SystemExecution& execution);
+// The result borrows `execution`.
+[[nodiscard]] ActingRole make_acting_role(SystemExecution& execution);
 // Whether the role of the statement has one of `privileges`.
 [[nodiscard]] bool has_privilege(SystemExecution& execution, const Securable& object,
                                  PrivilegeSet privileges);

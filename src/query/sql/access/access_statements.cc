@@ -104,10 +104,14 @@ RoleId resolve_role(TreeStore& store, const PgQuery__RoleSpec& role, RoleId curr
   return kPublicRoleId;
 }
 
-RoleId resolve_owner(TreeStore& store, const PgQuery__RoleSpec& role, RoleId current_id) {
-  const bool is_unknown =
-      role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING && !find_role_by_name(store, role.rolename);
-  return is_unknown ? kAdministratorRoleId : resolve_role(store, role, current_id);
+RoleId resolve_owner(SchemaStatement& statement, const PgQuery__RoleSpec& role, RoleId current_id) {
+  TreeStore& store = statement.store;
+  const std::string_view name = role.rolename;
+  if (role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING && !find_role_by_name(store, name) &&
+      (name == kAdministratorName ||
+       name == get_shown_role_name(store, kAdministratorRoleId, statement.context)))
+    return kAdministratorRoleId;
+  return resolve_role(store, role, current_id);
 }
 
 std::optional<Securable> find_relation_securable(SchemaStatement& statement, const QualifiedName& name) {

@@ -16,8 +16,9 @@ bool execute_access_statement(SchemaStatement& statement, const Node& node);
 // `current_id` is for CURRENT_USER and the like. Throws 42704, also for PUBLIC unless `allows_public`.
 [[nodiscard]] RoleId resolve_role(TreeStore& store, const PgQuery__RoleSpec& role, RoleId current_id,
                                   bool allows_public = false);
-// The names of the users file are unknown here, so any name but a role's is kAdministratorRoleId.
-[[nodiscard]] RoleId resolve_owner(TreeStore& store, const PgQuery__RoleSpec& role, RoleId current_id);
+// It also accepts the names under which the system catalog shows kAdministratorRoleId.
+[[nodiscard]] RoleId resolve_owner(SchemaStatement& statement, const PgQuery__RoleSpec& role,
+                                   RoleId current_id);
 // The object that GRANT, DROP, COMMENT or ALTER names; for an index or a trigger, its table. nullopt if it
 // does not exist.
 [[nodiscard]] std::optional<Securable> find_named_securable(SchemaStatement& statement,

@@ -225,7 +225,8 @@ void alter_default_privileges(SchemaStatement& statement, const PgQuery__AlterDe
     const PgQuery__List& items = *option->def_elem->arg->list;
     for (const Node* item : NodeList(items.items, items.n_items)) {
       if (item->node_case == PG_QUERY__NODE__NODE_ROLE_SPEC) {
-        require_membership(rights, owner_ids.emplace_back(resolve_owner(store, *item->role_spec, rights.id)));
+        require_membership(rights,
+                           owner_ids.emplace_back(resolve_owner(statement, *item->role_spec, rights.id)));
       } else {
         schemas.push_back(get_existing_schema(statement, *item));
       }
@@ -253,7 +254,7 @@ void alter_default_privileges(SchemaStatement& statement, const PgQuery__AlterDe
 void change_owner(SchemaStatement& statement, const Securable& object, const PgQuery__RoleSpec& new_owner) {
   TreeStore& store = statement.store;
   const RoleRights rights(store, read_creator_id(store));
-  const RoleId owner_id = resolve_owner(store, new_owner, rights.id);
+  const RoleId owner_id = resolve_owner(statement, new_owner, rights.id);
   require_ownership(store, rights, object);
   require_membership(rights, owner_id);
   if (!rights.is_superuser && !object.name.schema.empty()) {

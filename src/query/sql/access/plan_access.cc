@@ -31,6 +31,10 @@ void check_requirement(TreeStore& store, const AccessRequirement& requirement, c
   if ((privileges & requirement.privileges) == 0) throw_permission_denied(requirement.object);
 }
 
+bool applies_to_view_owner(const AccessRequirement& requirement) {
+  return requirement.view && requirement.object.kind <= SecurableKind::kView;
+}
+
 }  // namespace
 
 void authorize_plan(const PlanAccess& access, uint64_t catalog_version_id, RoleId role_id,
@@ -44,20 +48,38 @@ void authorize_plan(const PlanAccess& access, uint64_t catalog_version_id, RoleI
     for (const AccessRequirement& requirement : access.requirements) {
       if (!requirement.view) require_schema_usage(store, rights, requirement.object);
     }
-    for (const AccessRequirement& requirement : access.requirements) {
-      add_current_cost(WorkMeter::kRowCost);
-      if (!requirement.view || requirement.object.kind > SecurableKind::kView) {
-        check_requirement(store, requirement, rights);
-        continue;
-      }
+  }
+  for (const AccessRequirement& requirement : access.requirements) {
+    add_current_cost(WorkMeter::kRowCost);
+    if (applies_to_view_owner(requirement)) {
       const RoleId owner_id = read_access_list(store, {SecurableKind::kView, *requirement.view}).owner_id;
       check_requirement(store, requirement, RoleRights(store, owner_id));
+    } else if (!rights.is_superuser) {
+      check_requirement(store, requirement, rights);
     }
   }
   // A missing page reads as a missing row, which can grant more than the row would.
-  if (store.get_catalog_version_id() == catalog_version_id && !run.control.is_incomplete())
-    access.allowed_role_ids[role_id % access.allowed_role_ids.size()].store(role_id,
-                                                                            std::memory_order_relaxed);
+  if (store.get_catalog_version_id() != catalog_version_id || run.control.is_incomplete()) return;
+  if (role_id == kAdministratorRoleId)
+    return access.allows_administrator.store(true, std::memory_order_relaxed);
+  access.allowed_role_ids[role_id % access.allowed_role_ids.size()].store(role_id, std::memory_order_relaxed);
+}
+
+void restrict_error_detail(SqlError& error, RoleId role_id, const RunContext& run) {
+  const std::shared_ptr<const ShownColumns> shown = std::exchange(error.shown_columns, nullptr);
+  if (shown == nullptr || role_id == kAdministratorRoleId) return;
+  TreeStore store(run);
+  const RoleRights rights(store, role_id);
+  const AccessList list = read_access_list(store, {SecurableKind::kTable, {shown->schema, shown->table}});
+  const auto is_readable = [&](const std::string& column) {
+    return (list.get_privileges(rights, column) & privilege::kSelect) != 0;
+  };
+  if (!std::ranges::all_of(shown->columns, is_readable)) error.detail = shown->restricted_detail;
+}
+
+RoleId read_table_owner_id(const Table& table, const RunContext& run) {
+  TreeStore store(run);
+  return read_access_list(store, make_securable(table)).owner_id;
 }
 
 Securable make_securable(const Table& table) {
@@ -117,6 +139,7 @@ std::shared_ptr<const PlanAccess> AccessCollector::build_access(std::span<const 
   }
   auto access = std::make_shared<PlanAccess>();
   access->requirements.assign(requirements_.begin(), requirements_.end());
+  access->allows_administrator = std::ranges::none_of(requirements_, applies_to_view_owner);
   access->grouping_dependencies = std::move(grouping_dependencies_);
   access->schema_statement = std::move(schema_statement);
   return access;

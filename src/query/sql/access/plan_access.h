@@ -20,6 +20,7 @@ struct RunContext;
 
 namespace redoguard::sql {
 
+class SqlError;
 struct Table;
 
 enum class ColumnScope : uint8_t {
@@ -50,10 +51,12 @@ struct GroupingDependency {
 // Immutable except for its cache, which is thread-safe. It is valid for the catalog version of its plan.
 struct PlanAccess {
   [[nodiscard]] bool is_known_to_allow(RoleId role_id) const {
-    return role_id == kAdministratorRoleId ||
-           allowed_role_ids[role_id % allowed_role_ids.size()].load(std::memory_order_relaxed) == role_id;
+    if (role_id == kAdministratorRoleId) return allows_administrator.load(std::memory_order_relaxed);
+    return allowed_role_ids[role_id % allowed_role_ids.size()].load(std::memory_order_relaxed) == role_id;
   }
 
+  // Only the privileges of a view's owner apply to kAdministratorRoleId.
+  mutable std::atomic<bool> allows_administrator = false;
   mutable std::array<std::atomic<RoleId>, 8> allowed_role_ids{};
   std::vector<AccessRequirement> requirements;
   std::set<GroupingDependency> grouping_dependencies;
@@ -63,6 +66,10 @@ struct PlanAccess {
 // Throws 42501 unless `role_id` may run the plan that has `access` and `catalog_version_id`.
 void authorize_plan(const PlanAccess& access, uint64_t catalog_version_id, RoleId role_id,
                     const RunContext& run);
+
+// Removes from the detail of `error` the values that `role_id` may not read.
+void restrict_error_detail(SqlError& error, RoleId role_id, const RunContext& run);
+[[nodiscard]] RoleId read_table_owner_id(const Table& table, const RunContext& run);
 
 // What the binder and the planner report about one statement. A table needs SELECT unless it is a write
 // target, and a write target needs every row privilege unless its use is described.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "query/sql/catalog/catalog.h"
+#include "query/sql/functions/execution_context.h"
 #include "query/sql/types/record_codec.h"
 #include "query/tree/tree_cursor.h"
 
@@ -63,6 +64,12 @@ RoleRecord get_role_by_name(TreeStore& store, std::string_view name) {
 void require_existing_role(TreeStore& store, RoleId id) {
   if (id != kAdministratorRoleId && !find_role(store, id))
     throw_error(sqlstate::kUndefinedObject, "the role of this session has been dropped");
+}
+
+std::string get_shown_role_name(TreeStore& store, RoleId id, const ExecutionContext& context) {
+  if (id != kAdministratorRoleId) return find_role(store, id).value_or(RoleRecord()).name;
+  std::string name = context.session != nullptr ? context.session->get_setting("session_authorization") : "";
+  return name.empty() || find_role_by_name(store, name) ? std::string(kAdministratorName) : name;
 }
 
 std::vector<RoleRecord> list_roles(TreeStore& store) {

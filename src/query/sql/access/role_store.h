@@ -12,6 +12,11 @@
 
 namespace redoguard::sql {
 
+struct ExecutionContext;
+
+// The name of kAdministratorRoleId in the sessions of other roles.
+inline constexpr std::string_view kAdministratorName = "redoguard";
+
 // The fields of these three are part of the catalog format.
 struct RoleMembership {
   RoleId group_id = 0;
@@ -50,6 +55,8 @@ struct RoleRecord {
 [[nodiscard]] RoleRecord get_role_by_name(TreeStore& store, std::string_view name);
 // Throws 42704 for a dropped role, whose sessions can still be open.
 void require_existing_role(TreeStore& store, RoleId id);
+// The users of the users file appear as one role, under the name of the session's user if it is one of them.
+[[nodiscard]] std::string get_shown_role_name(TreeStore& store, RoleId id, const ExecutionContext& context);
 // In the order of their names.
 [[nodiscard]] std::vector<RoleRecord> list_roles(TreeStore& store);
 

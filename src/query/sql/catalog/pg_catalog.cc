@@ -443,18 +443,20 @@ std::optional<int64_t> convert_time(std::optional<WallTime> time) {
 
 void add_sessions(SystemRowWriter& writer) {
   const std::string database_name = writer.execution.get_session().get_database_name();
-  // A user of the users file is kOwnerOid in its own session; see access_catalog.
-  const bool is_file_user = writer.execution.context.role_id == kAdministratorRoleId;
-  const std::string own_user_name = is_file_user ? writer.execution.get_session().get_user_name() : "";
-  for (const InstanceSessions& instance : writer.execution.get_session().fetch_site_sessions()) {
+  // A user of the users file is kOwnerOid in its own session; see get_shown_role_name.
+  const std::string own_user_name = writer.execution.get_session().get_setting("session_authorization");
+  for (const InstanceSessions& instance :
+       writer.execution.get_session().fetch_site_sessions(make_acting_role(writer.execution))) {
     if (instance.failure)
       writer.add_row({{"instance", instance.instance}, {"backend_type", "unreachable instance"}});
-    for (const auto& [process_id, user_name, application_name, details] : instance.sessions) {
+    for (const auto& [process_id, user_name, application_name, details, role_id] : instance.sessions) {
       writer.add_row({{"instance", instance.instance},
                       {"backend_type", "client backend"},
                       {"datname", database_name},
                       {"pid", process_id},
-                      {"usesysid", user_name == own_user_name ? kOwnerOid : derive_oid(user_name)},
+                      {"usesysid", role_id == kAdministratorRoleId && user_name == own_user_name
+                                       ? kOwnerOid
+                                       : derive_oid(user_name)},
                       {"usename", user_name},
                       {"application_name", application_name},
                       {"query", details ? details->query : "<insufficient privilege>"}});

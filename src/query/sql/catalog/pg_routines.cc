@@ -123,8 +123,11 @@ std::string format_function_definition(SystemExecution& execution, const Overloa
                                  format_function_arguments(execution, record, true),
                                  format_function_result(execution, overload), record.language);
   const std::string options =
-      fmt::format("{}{}{}", record.is_volatile ? "" : " STABLE", record.is_strict ? " STRICT" : "",
-                  record.definer_id ? " SECURITY DEFINER" : "");
+      fmt::format("{}{}{}",
+                  record.is_volatile          ? ""
+                  : record.is_immutable.value ? " IMMUTABLE"
+                                              : " STABLE",
+                  record.is_strict ? " STRICT" : "", record.definer_id ? " SECURITY DEFINER" : "");
   if (!options.empty()) text += options + '\n';
   if (record.search_path_prefix)
     text += fmt::format(" SET search_path TO {}\n", fmt::join(list_function_schemas(record), ", "));
@@ -180,7 +183,9 @@ void add_stored_functions(SystemRowWriter& writer) {
                       {"prorows", record.returns_set ? "1000" : "0"},
                       {"proisstrict", record.is_strict},
                       {"proretset", record.returns_set},
-                      {"provolatile", record.is_volatile ? "v" : "s"},
+                      {"provolatile", record.is_volatile          ? "v"
+                                      : record.is_immutable.value ? "i"
+                                                                  : "s"},
                       {"prorettype", result_oid},
                       {"prosrc", record.body}});
       describe_function_parameters(writer, record);

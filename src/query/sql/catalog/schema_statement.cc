@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "query/sql/access/access_statements.h"
+#include "query/sql/catalog/constraint_modes.h"
 #include "query/sql/catalog/partition_statements.h"
 #include "query/sql/catalog/trigger_statements.h"
 #include "query/sql/parser/scanner.h"
@@ -46,6 +47,14 @@ uint64_t run_alter_table(SchemaStatement& statement, const PgQuery__AlterTableSt
   return pending_change_id;
 }
 
+// A mode belongs to a name, so it would leave the constraint or pass to another one.
+void check_no_constraint_mode(const SchemaStatement& statement, const PgQuery__RenameStmt& node) {
+  for (const auto& mode : ConstraintModes::decode_modes(statement.context.constraint_modes).named_modes) {
+    if (mode.name.name == node.subname || mode.name.name == node.newname)
+      throw_unsupported(fmt::format("RENAME CONSTRAINT after SET CONSTRAINTS {}", mode.name.name));
+  }
+}
+
 uint64_t run_rename(SchemaStatement& statement, const PgQuery__RenameStmt& node) {
   if (node.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE ||
       node.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN) {
@@ -64,6 +73,8 @@ uint64_t run_rename(SchemaStatement& statement, const PgQuery__RenameStmt& node)
   if (!relation) return 0;
   if (relation->kind != ObjectKind::kTable && !renames_relation)
     throw_missing_table(relation->name, relation);
+  if (node.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT)
+    check_no_constraint_mode(statement, node);
   if (renames_relation) check_no_dependent_objects(statement.store, *relation, "RENAME");
   if (relation->kind <= ObjectKind::kIndex) return alter_table(statement, *relation);
   rename_object(statement, *statement.find_object(relation->kind, relation->name), node.newname);

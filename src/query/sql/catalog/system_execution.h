@@ -12,7 +12,8 @@ struct SystemExecution {
     return *context.session;
   }
   [[nodiscard]] SearchPath get_search_path() const {
-    return parse_search_path(get_session().get_setting("search_path"));
+    return parse_search_path(get_session().get_setting("search_path"),
+                             get_session().get_setting(kUserSchemaVariable));
   }
 
   const ExecutionContext& context;

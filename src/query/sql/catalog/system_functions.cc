@@ -252,7 +252,8 @@ Value get_constraint_definition(SystemExecution& execution, Arguments arguments)
 Value list_blocking_processes(SystemExecution& execution, Arguments arguments) {
   auto& blockers = execution.schema.blocking_process_ids;
   if (!blockers) {
-    std::vector<InstanceSessions> instances = execution.get_session().fetch_site_sessions();
+    std::vector<InstanceSessions> instances =
+        execution.get_session().fetch_site_sessions(make_acting_role(execution));
     blockers.emplace();
     for (InstanceSessions& instance : instances) {
       for (SessionDescription& session : instance.sessions) {
@@ -270,8 +271,8 @@ Value list_blocking_processes(SystemExecution& execution, Arguments arguments) {
 
 template <SessionSignal kSignal>
 Value signal_session(SystemExecution& execution, Arguments arguments) {
-  return Value::make_boolean(
-      execution.get_session().signal_session(static_cast<int32_t>(arguments[0].get_integer()), kSignal));
+  return Value::make_boolean(execution.get_session().signal_session(
+      make_acting_role(execution), static_cast<int32_t>(arguments[0].get_integer()), kSignal));
 }
 
 Value get_encoding_name(SystemExecution& /*execution*/, Arguments arguments) {

@@ -262,7 +262,7 @@ void Executor::Invocation::apply_to(Execution& execution) const {
 
 template <typename RunPlan>
 uint64_t Executor::complete_statement(const Plan& plan, const RunContext& run, ExecutionContext& context,
-                                      Invocation invocation, const RunPlan& run_plan) {
+                                      Invocation invocation, const RunPlan& run_plan) try {
   if (!buffers_->references.is_empty()) buffers_->references.take_events();  // Of a failed statement.
   const absl::Cleanup release_triggers = [this] { buffers_->triggers.reset(); };
   const uint64_t row_count = run_plan();
@@ -277,13 +277,16 @@ uint64_t Executor::complete_statement(const Plan& plan, const RunContext& run, E
   }
   if (!buffers_->used_partitions.empty()) buffers_->used_partitions.clear();
   return row_count;
+} catch (SqlError& error) {
+  restrict_error_detail(error, invocation.role_id, run);
+  throw;
 }
 
 template <typename RunStatement>
 uint64_t Executor::run_authorized(const Plan& plan, const RunContext& run, ExecutionContext& context,
                                   Invocation invocation, const RunStatement& run_plan) {
   const RoleId role_id = invocation.role_id;
-  if (role_id != kAdministratorRoleId && !plan.access->is_known_to_allow(role_id))
+  if (!plan.access->is_known_to_allow(role_id))
     authorize_plan(*plan.access, plan.catalog_version_id, role_id, run);
   if (plan.kind < StatementKind::kCreateTable || plan.access->schema_statement.empty()) return run_plan();
   if (context.deferred_checks != nullptr && !context.deferred_checks->empty()) {
@@ -310,11 +313,14 @@ uint64_t Executor::execute_plan(const Plan& plan, ByteSpan parameters, const Run
   });
 }
 
-void Executor::run_deferred_checks(const RunContext& run, ExecutionContext& context, bool can_defer) {
+void Executor::run_deferred_checks(const RunContext& run, ExecutionContext& context, bool can_defer) try {
   enforce_references(run, context, {context.role_id}, [&](ReferenceEnforcer& enforcer) {
     for (const DeferredCheck& check : std::exchange(*context.deferred_checks, {}))
       enforcer.run_deferred_check(check, can_defer);
   });
+} catch (SqlError& error) {
+  restrict_error_detail(error, context.role_id, run);
+  throw;
 }
 
 void Executor::enforce_references(const RunContext& run, ExecutionContext& context, Invocation invocation,
@@ -323,7 +329,10 @@ void Executor::enforce_references(const RunContext& run, ExecutionContext& conte
     void write_row(std::span<const Value> /*values*/) override {}
   } sink;
   const auto run_generated_statement = [&](const Plan& plan, ByteSpan parameters) {
-    return run_statement(plan, parameters, run, context, invocation, sink);
+    // As in PostgreSQL, the BEFORE triggers of an action run as the owner of their table.
+    Invocation action = invocation;
+    if (plan.calls_stored_function) action.role_id = read_table_owner_id(*plan.body->tables[0].table, run);
+    return run_statement(plan, parameters, run, context, action, sink);
   };
   ReferenceEnforcer enforcer(*buffers_, run, context, run_generated_statement);
   use_enforcer(enforcer);
@@ -343,6 +352,12 @@ uint64_t Executor::execute_nested_plan(const Execution& caller, RoleId role_id, 
                                        std::span<const Value> parameters, const RunContext& run,
                                        ExecutionContext& context, RowSink& sink) {
   const Invocation invocation{role_id, &caller};
+  context.has_switched_role |= std::exchange(context.role_id, role_id) != role_id;
+  std::string role_name;
+  if (context.has_switched_role && plan.uses_session_functions) {
+    TreeStore store(run);
+    context.switched_role_name = role_name = get_shown_role_name(store, role_id, context);
+  }
   const auto run_nested_statement = [&] {
     Execution execution(plan, *buffers_, context, &run);
     invocation.apply_to(execution);
@@ -378,7 +393,7 @@ BlockKind Executor::precompute_block(const Plan& plan, ByteSpan parameters, Exec
 uint64_t Executor::execute_precomputed(const Plan& plan, ByteSpan block, const LeafHint& leaf_hint,
                                        const RunContext& run, ExecutionContext& context, RowSink& sink,
                                        std::span<const RowAddress> index_addresses) {
-  if (context.role_id != kAdministratorRoleId && !plan.access->is_known_to_allow(context.role_id))
+  if (!plan.access->is_known_to_allow(context.role_id))
     authorize_plan(*plan.access, plan.catalog_version_id, context.role_id, run);
   const auto run_block = [&] {
     Execution execution(plan, *buffers_, context, &run);

@@ -35,6 +35,7 @@ struct ReplicationRow {
 
 // Defined in session_description.h.
 enum class SessionSignal : uint8_t;
+struct ActingRole;
 struct InstanceSessions;
 
 // What only a session can answer. Every method may block and throw.
@@ -52,8 +53,9 @@ class SessionFunctions : public TimeZoneResolver {
   virtual Scn wait_for_scn(Scn scn) = 0;                 // Returns the SCN that was reached.
   virtual std::vector<ReplicationRow> fetch_replication_rows() = 0;
   virtual uint32_t get_process_id() = 0;
-  virtual std::vector<InstanceSessions> fetch_site_sessions() = 0;
-  virtual bool signal_session(int32_t process_id, SessionSignal signal) = 0;  // False if there is none.
+  virtual std::vector<InstanceSessions> fetch_site_sessions(const ActingRole& role) = 0;
+  // False if there is none.
+  virtual bool signal_session(const ActingRole& role, int32_t process_id, SessionSignal signal) = 0;
   virtual std::string get_user_name() = 0;
   virtual std::string get_database_name() = 0;
   virtual std::string get_setting(std::string_view name) = 0;  // As SHOW.
@@ -114,8 +116,11 @@ struct ExecutionContext {
   std::vector<SequenceAssignment>* sequence_assignments = nullptr;  // Set for a plan with assigns_sequences.
   std::vector<DeferredCheck>* deferred_checks = nullptr;  // Only the execution that commits needs them.
   RoleId role_id = kAdministratorRoleId;                  // Whose privileges the statement has.
-  PlacementStamps* placement_stamps = nullptr;            // Only a writer has them.
-  ByteSpan constraint_modes;                              // An encoded ConstraintModes, or empty.
+  // Set once a function with SECURITY DEFINER, or a referential action, has replaced the session's `role_id`.
+  bool has_switched_role = false;
+  std::string_view switched_role_name;          // Valid only for a plan with uses_session_functions.
+  PlacementStamps* placement_stamps = nullptr;  // Only a writer has them.
+  ByteSpan constraint_modes;                    // An encoded ConstraintModes, or empty.
 };
 
 class RowSink {

@@ -2,11 +2,13 @@
 
 // The content of pg_stat_activity. These structures also travel between instances.
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "common/base/time.h"
+#include "query/sql/access/role_id.h"
 
 namespace redoguard::sql {
 
@@ -33,6 +35,14 @@ struct SessionDescription {
   std::string user_name;
   std::string application_name;
   std::optional<SessionDetails> details;
+  RoleId role_id = kAdministratorRoleId;  // With which it has logged in.
+};
+
+// The role that runs a statement on sessions.
+struct ActingRole {
+  RoleId id = kAdministratorRoleId;
+  // It reads the catalog, so a session calls it only for another role than that of its login.
+  std::function<bool()> is_superuser;
 };
 
 struct InstanceSessions {

@@ -25,7 +25,10 @@ Value call_is_in_recovery(const Call& call) {
 }
 Value call_current_scn(const Call& call) { return make_size(get_session(call).get_current_scn().value); }
 Value call_backend_pid(const Call& call) { return make_size(get_session(call).get_process_id()); }
-Value call_current_user(const Call& call) { return call.arena.copy_bytes(get_session(call).get_user_name()); }
+Value call_current_user(const Call& call) {
+  if (call.context.has_switched_role) return call.arena.copy_bytes(call.context.switched_role_name);
+  return call.arena.copy_bytes(get_session(call).get_user_name());
+}
 Value call_session_user(const Call& call) {
   return call.arena.copy_bytes(get_session(call).get_setting("session_authorization"));
 }

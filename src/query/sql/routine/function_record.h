@@ -2,6 +2,7 @@
 
 // Stored functions: their catalog format, and their form in a plan. Functions throw SqlError.
 
+#include "common/base/serialization.h"
 #include "query/sql/access/role_id.h"
 #include "query/sql/functions/catalog_object.h"
 #include "query/sql/parser/parse_tree.h"
@@ -38,7 +39,8 @@ struct FunctionRecord {
   std::optional<std::string>
       search_path_prefix;            // From SET search_path. Otherwise that of the caller applies.
   std::optional<RoleId> definer_id;  // With SECURITY DEFINER, its owner.
-  bool is_trigger = false;  // RETURNS trigger. It then has no parameters, no `results` and no overloads.
+  bool is_trigger = false;      // RETURNS trigger. It then has no parameters, no `results` and no overloads.
+  Since<7, bool> is_immutable;  // Only the system catalog distinguishes it from STABLE.
 };
 
 [[nodiscard]] std::vector<FunctionRecord> decode_overloads(const CatalogObject& object);

@@ -140,6 +140,8 @@ void read_options(std::string_view statement_text, NodeList options, FunctionRec
       record.is_strict = get_option_text(value) == "true";
     } else if (name == "volatility") {
       record.is_volatile = get_string(value) == "volatile";
+      record.is_immutable.value = get_string(value) == "immutable" &&
+                                  decltype(record.is_immutable)::is_encoded_in(get_active_version());
     } else if (name == "security") {
       if (get_option_text(value) == "true") record.definer_id = kAdministratorRoleId;  // Until it is stored.
     } else if (name == "set") {

@@ -7,6 +7,7 @@
 #include "query/sql/catalog/partition_cache.h"
 #include "query/sql/table/index_entry.h"
 #include "query/sql/table/row_codec.h"
+#include "query/sql/table/row_constraints.h"
 #include "query/sql/types/text.h"
 #include "query/sql/types/value_codec.h"
 
@@ -102,22 +103,24 @@ bool has_parent_row(TreeStore& store, const Table& parent, const ForeignKey& key
 SqlError make_missing_parent_error(const Reference& reference, std::span<const Value> values,
                                    TimeZone time_zone) {
   const auto& [child, key, parent] = reference;
-  return make_child_error(
-      child, key,
-      fmt::format(R"({} is not present in table "{}".)",
-                  describe_columns(child, key.columns, values, time_zone), parent.get_local_name()));
+  const std::string predicate = fmt::format(R"( is not present in table "{}".)", parent.get_local_name());
+  return mark_shown_columns(
+      make_child_error(child, key, describe_columns(child, key.columns, values, time_zone) + predicate),
+      child, key.columns, "Key" + predicate);
 }
 
 SqlError make_remaining_child_error(const Reference& reference, std::span<const Value> values,
                                     TimeZone time_zone) {
   const auto& [child, key, parent] = reference;
-  return {
+  const std::string predicate =
+      fmt::format(R"( is still referenced from table "{}".)", child.get_local_name());
+  SqlError error(
       sqlstate::kForeignKeyViolation,
       fmt::format(R"(update or delete on table "{}" violates foreign key constraint "{}" on table "{}")",
                   parent.get_local_name(), key.name, child.get_local_name()),
-      fmt::format(R"({} is still referenced from table "{}".)",
-                  describe_columns(parent, key.parent_columns, values, time_zone), child.get_local_name()),
-      {.schema = child.schema, .table = child.get_local_name(), .constraint = key.name}};
+      describe_columns(parent, key.parent_columns, values, time_zone) + predicate,
+      {.schema = child.schema, .table = child.get_local_name(), .constraint = key.name});
+  return mark_shown_columns(std::move(error), parent, key.parent_columns, "Key" + predicate);
 }
 
 }  // namespace redoguard::sql

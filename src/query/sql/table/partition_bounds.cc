@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 
+#include "query/sql/table/row_constraints.h"
 #include "query/sql/types/value_codec.h"
 
 namespace redoguard::sql {
@@ -70,11 +71,13 @@ SqlError make_missing_partition_error(const Table& parent, const Value* row, Tim
     names.push_back(column.name);
     texts.push_back(row[index].is_null() ? "null" : format_value(column.type.id, row[index], time_zone));
   }
-  return {sqlstate::kCheckViolation,
-          fmt::format(R"(no partition of relation "{}" found for row)", parent.get_local_name()),
-          fmt::format("Partition key of the failing row contains ({}) = ({}).", fmt::join(names, ", "),
-                      fmt::join(texts, ", ")),
-          {.schema = parent.schema, .table = parent.get_local_name()}};
+  return mark_shown_columns(
+      {sqlstate::kCheckViolation,
+       fmt::format(R"(no partition of relation "{}" found for row)", parent.get_local_name()),
+       fmt::format("Partition key of the failing row contains ({}) = ({}).", fmt::join(names, ", "),
+                   fmt::join(texts, ", ")),
+       {.schema = parent.schema, .table = parent.get_local_name()}},
+      parent, parent.partition_key->columns);
 }
 
 }  // namespace redoguard::sql

@@ -37,11 +37,24 @@ SqlError make_check_violation(const Table& table, const CheckConstraint& check) 
           {.schema = table.schema, .table = table.get_local_name(), .constraint = check.name}};
 }
 
+SqlError mark_shown_columns(SqlError error, const Table& table, std::span<const size_t> column_indexes,
+                            std::string restricted_detail) {
+  ShownColumns shown{table.schema, table.get_local_name(), {}, std::move(restricted_detail)};
+  for (const size_t index : column_indexes)
+    shown.columns.push_back(index == IndexColumn::kExpression ? "" : table.get_column(index).name);
+  error.shown_columns = std::make_shared<const ShownColumns>(std::move(shown));
+  return error;
+}
+
 SqlError make_unique_violation(const Table& table, const Index& index, const Value* row, TimeZone time_zone) {
-  return {sqlstate::kUniqueViolation,
-          fmt::format("duplicate key value violates unique constraint \"{}\"", index.name),
-          describe_key(table, index, row, time_zone) + " already exists.",
-          {.schema = table.schema, .table = table.get_local_name(), .constraint = index.name}};
+  std::vector<size_t> column_indexes(index.columns.size());
+  std::ranges::transform(index.columns, column_indexes.begin(), &IndexColumn::column_index);
+  return mark_shown_columns(
+      {sqlstate::kUniqueViolation,
+       fmt::format("duplicate key value violates unique constraint \"{}\"", index.name),
+       describe_key(table, index, row, time_zone) + " already exists.",
+       {.schema = table.schema, .table = table.get_local_name(), .constraint = index.name}},
+      table, column_indexes);
 }
 
 SqlError make_duplicate_key_error(const Table& table, ByteSpan key, TimeZone time_zone) {

@@ -11,6 +11,10 @@ void compute_generated_columns(const Table& table, Value* row, const ExecutionCo
 
 [[nodiscard]] SqlError make_null_violation(const Table& table, const std::string& column_name);
 [[nodiscard]] SqlError make_check_violation(const Table& table, const CheckConstraint& check);
+// Sets SqlError::shown_columns. IndexColumn::kExpression in `column_indexes` stands for the whole table.
+[[nodiscard]] SqlError mark_shown_columns(SqlError error, const Table& table,
+                                          std::span<const size_t> column_indexes,
+                                          std::string restricted_detail = {});
 [[nodiscard]] SqlError make_unique_violation(const Table& table, const Index& index, const Value* row,
                                              TimeZone time_zone);
 [[nodiscard]] SqlError make_duplicate_key_error(const Table& table, ByteSpan key, TimeZone time_zone);

@@ -43,7 +43,7 @@ std::vector<QualifiedName> SearchPath::list_candidates(const QualifiedName& name
   return candidates;
 }
 
-SearchPath parse_search_path(std::string_view setting) {
+SearchPath parse_search_path(std::string_view setting, std::string_view user_schema) {
   add_current_cost(setting.size());
   SearchPath path{.schemas = {}};
   for (std::string_view rest = strip_whitespace(setting); !rest.empty();) {
@@ -58,9 +58,8 @@ SearchPath parse_search_path(std::string_view setting) {
     rest = strip_whitespace(rest);
     if (!rest.empty() && (rest[0] != ',' || rest.size() == 1)) throw_invalid_search_path(setting);
     if (!rest.empty()) rest = strip_whitespace(rest.substr(1));
-    schema = std::string(truncate_name(schema, kMaxNameSize));
-    if (!schema.empty() && schema != "$user" && !schema.starts_with("pg_") &&
-        std::ranges::count(path.schemas, schema) == 0) {
+    schema = std::string(schema == "$user" ? user_schema : truncate_name(schema, kMaxNameSize));
+    if (!schema.empty() && !schema.starts_with("pg_") && std::ranges::count(path.schemas, schema) == 0) {
       path.schemas.push_back(std::move(schema));
     }
     if (path.schemas.size() > kMaxSearchedSchemaCount) throw_invalid_search_path(setting);

@@ -35,8 +35,11 @@ struct SearchPath {
   std::vector<std::string> schemas{std::string(kPublicSchema)};  // They need not exist.
 };
 
-// Parses a value of the variable search_path, and omits "$user" and pg_catalog. Throws 22023.
-[[nodiscard]] SearchPath parse_search_path(std::string_view setting);
+// Parses a value of the variable search_path, and omits pg_catalog. "$user" stands for `user_schema`, unless
+// that is empty. Throws 22023.
+[[nodiscard]] SearchPath parse_search_path(std::string_view setting, std::string_view user_schema = {});
+// The read-only variable with the `user_schema` of a session.
+inline constexpr std::string_view kUserSchemaVariable = "user_schema";
 
 // The text of a statement starts with this comment, which is empty for the default path. So the text
 // determines the meaning of its names in every cache and on every instance.

@@ -3,6 +3,9 @@
 // The encoding of stored definitions. It is that of serialization.h, except that each aggregate follows its
 // 32-bit size. So any aggregate can gain fields at its end, and an older encoding leaves them at their
 // defaults. Fields are never removed or reordered.
+//
+// An earlier release refuses a field that it does not know. So a Since field, which must be the last one, is
+// omitted while it has its default, and may get another value only once its cluster version is active.
 
 #include "common/base/serialization.h"
 #include "query/sql/types/value_codec.h"
@@ -23,6 +26,8 @@ void append_field(const T& value, Bytes& output) {
   } else if constexpr (kIsSpecialization<T, std::vector>) {
     append_field(static_cast<uint32_t>(value.size()), output);
     for (const auto& element : value) append_field(element, output);
+  } else if constexpr (requires { T::kFirstVersion; }) {
+    if (value.value != T().value) append_field(value.value, output);
   } else {
     const size_t offset = output.size();
     append_field(uint32_t{0}, output);
@@ -47,6 +52,8 @@ void take_field(ByteSpan& input, T& value) {
     if (take_bytes(input, 1)[0] != 0) take_field(input, value.emplace());
   } else if constexpr (kIsSpecialization<T, std::vector>) {
     for (uint32_t count = take_count(input); count > 0; --count) take_field(input, value.emplace_back());
+  } else if constexpr (requires { T::kFirstVersion; }) {
+    take_field(input, value.value);
   } else {
     ByteSpan fields = take_bytes(input, take_count(input));
     boost::pfr::for_each_field(value, [&fields](auto& field) {

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <memory>
 #include <stdexcept>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace redoguard::sql {
 
@@ -103,6 +105,14 @@ struct ErrorSource {
   std::string routine;
 };
 
+// The columns whose stored values the detail of an error shows.
+struct ShownColumns {
+  std::string schema;
+  std::string table;
+  std::vector<std::string> columns;  // An empty name stands for the whole table.
+  std::string restricted_detail;     // For a role that may not read them all.
+};
+
 // An error for the client; what() is the primary message. It may contain row data and must not be logged.
 class SqlError : public std::runtime_error {
  public:
@@ -126,6 +136,7 @@ class SqlError : public std::runtime_error {
   std::string detail;
   std::string context;  // The "where" field, such as the line of COPY data.
   ErrorSource source;
+  std::shared_ptr<const ShownColumns> shown_columns;  // Until restrict_error_detail has checked them.
 };
 
 template <typename... Arguments>
