@@ -1,0 +1,82 @@
+"""The rolling upgrade from the program in REDOGUARD_PREVIOUS_BINARY, and its rollback."""
+
+import contextlib
+import os
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+from operations.deployment import Deployment
+from operations.test_routine_tasks import (
+    CURRENT_RELEASE,
+    fail_over,
+    install_release,
+    read_refusal,
+    run_load,
+    run_release,
+    wait_until_healthy,
+)
+
+PREVIOUS_RELEASE = Path(os.environ.get("REDOGUARD_PREVIOUS_BINARY", "")).resolve()
+SCHEMA = """
+    CREATE SCHEMA {0}; SET search_path = {0};
+    CREATE TYPE state AS ENUM ('open', 'closed');
+    CREATE TABLE banks (id serial PRIMARY KEY, code text UNIQUE CHECK (code ~ '^[A-Z]+$'), state state);
+    CREATE TABLE orders (id bigserial PRIMARY KEY, bank_id int REFERENCES banks, message text);
+    CREATE VIEW totals AS SELECT code, count(*) FROM banks JOIN orders ON bank_id = banks.id GROUP BY code;
+    CREATE FUNCTION add_order(bank int) RETURNS bigint LANGUAGE sql SET search_path = {0}
+        AS $$INSERT INTO orders VALUES (DEFAULT, bank, repeat(md5(random()::text), 99)) RETURNING id$$;
+    CREATE ROLE {0}_reader; GRANT SELECT (code) ON banks TO {0}_reader;
+    INSERT INTO banks (code, state) VALUES ('A', 'open')
+"""
+
+
+def replace_site(deployment, site, binary):
+    deployment.run_command("maintenance", "begin", site)
+    install_release(deployment, site, binary)
+    deployment.run_command("maintenance", "end", site)
+    wait_until_healthy(deployment)
+
+
+@pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")
+def test_upgrade_and_rollback_keep_data_and_backups(output_directory, monkeypatch):
+    order_counts = {}
+
+    def use_schemas(instance, new_schema):
+        deployment.execute_statement(instance, SCHEMA.format(new_schema))
+        order_counts[new_schema] = 0
+        for schema in order_counts:
+            deployment.execute_statement(instance, f"SELECT {schema}.add_order(1)")
+            order_counts[schema] += 1
+            totals = deployment.execute_statement(instance, f"SELECT * FROM {schema}.totals")
+            assert totals == [("A", order_counts[schema])]
+        deployment.run_command("backup", backup_directory)
+        deployment.run_command("verify")
+
+    backup_directory = output_directory / "backup"
+    monkeypatch.setenv("REDOGUARD_BINARY", str(PREVIOUS_RELEASE))
+    with contextlib.ExitStack() as stack:
+        deployment = Deployment(stack, output_directory, {"a": 2, "b": 1, "c": 1})
+        wait_until_healthy(deployment)
+        with run_load(deployment):
+            use_schemas("a.1", "before")
+            for site in "cba":
+                replace_site(deployment, site, CURRENT_RELEASE)
+            use_schemas("a.1", "upgraded")
+            for site in "ac":
+                replace_site(deployment, site, PREVIOUS_RELEASE)
+            use_schemas("a.1", "rolled_back")
+            assert "a.storage supports cluster version" in read_refusal(deployment, "upgrade", "finalize")
+
+            fail_over(deployment, "a", "b")
+            wait_until(lambda: deployment.get_status()["sites"]["a"]["failover_ready"], "site a")
+            monkeypatch.setenv("REDOGUARD_BINARY", str(CURRENT_RELEASE))
+            use_schemas("b.1", "mixed")
+            for site in "ca":
+                replace_site(deployment, site, CURRENT_RELEASE)
+            deployment.run_command("upgrade", "finalize")
+            use_schemas("b.1", "finalized")
+        assert "incompatible releases" in run_release(deployment, PREVIOUS_RELEASE, "upgrade", "check").stderr
+        deployment.run_command("backup", backup_directory, "--verify")
+        deployment.run_command("restore", backup_directory, "--test")
