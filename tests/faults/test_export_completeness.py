@@ -21,6 +21,7 @@ from faults.site_damage import (
 from faults.test_copy_sources import assert_refusal, commit_dropped_tail, get_site_status
 from faults.test_exports import promote_c, promote_c_and_restart_a, start_cluster_with_partly_shipped_commit
 from harness import wait_until
+from operations.backups import commit_statement
 
 
 def parse_lines(text):
@@ -214,3 +215,14 @@ def test_dump_describes_changes_of_a_definition(start_cluster):
         drops = [change for change in list_changes(statement) if change["operation"] == "drop"]
         assert drops == [{"operation": "drop", "cause": cause, "table": "memos"}]
     assert "alter" not in list_operations("DROP TABLE memos; CREATE TABLE memos (memo text)")
+
+
+def test_dump_shows_no_column_that_was_added_after_a_row(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS | {"redo_retention": "64MiB"})
+    run_statement(cluster, "a", "CREATE TABLE notes (row_id int PRIMARY KEY)")
+    recycle_redo(cluster)
+    scn = commit_statement(cluster, "INSERT INTO notes VALUES (1)")
+    run_statement(cluster, "a", "ALTER TABLE notes ADD fee bigint DEFAULT 7")
+    wait_for_checkpoints(cluster, "a", "a")
+    (line,) = parse_lines(cluster.run_command("redo", "dump", "--from-scn", scn, "--to-scn", scn).stdout)
+    assert line["changes"][0]["values"] == {"row_id": "1"}

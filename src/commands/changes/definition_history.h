@@ -9,8 +9,8 @@ class DefinitionHistory {
  public:
   using DefinitionFinder = std::function<Result<std::vector<Bytes>>()>;
 
-  // Both give catalog rows, of which the last one for each tree applies. `find_definitions` is called at the
-  // first row of an unknown table.
+  // Both give catalog rows, of which the last one for each tree applies. `find_definitions`, if any, is
+  // called at the first row of an unknown table.
   DefinitionHistory(const std::vector<Bytes>& definitions, DefinitionFinder find_definitions);
 
   // Takes the transactions in SCN order. Changes outside the catalog may be omitted.

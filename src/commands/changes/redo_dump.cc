@@ -4,6 +4,7 @@
 #include "commands/changes/change_decoder.h"
 #include "commands/changes/json_lines_writer.h"
 #include "commands/changes/table_definitions.h"
+#include "query/tree/page_allocator.h"
 
 namespace redoguard {
 
@@ -32,9 +33,14 @@ Result<std::optional<Scn>> dump_redo(const RedoSource& source, const ProtectionB
   }
   const Scn skipped_scn = selection.first_scn == Scn{} ? recycled_scn : Scn{selection.first_scn.value - 1};
 
-  ChangeDecoder decoder(source, boundary,
-                        {read_stored_definitions(source),
-                         [&] { return recover_definitions(source, select_ranges(status, skipped_scn)); }});
+  // The stored definitions may be later ones. A pass over the redo before the checkpoint is needed only if
+  // the schema has changed there.
+  const std::optional<Page> guard_page = source.read_page(get_guard_page(0));
+  const bool is_schema_unchanged = guard_page && guard_page->header.scn <= skipped_scn;
+  const Result<std::vector<Bytes>> definitions = recover_definitions(
+      source, select_ranges(status, is_schema_unchanged ? status.checkpoint.scn : skipped_scn));
+  if (!definitions) return tl::unexpected(definitions.error());
+  ChangeDecoder decoder(source, boundary, {*definitions, {}});
   uint64_t transaction_count = 0;
   bool has_reached_time = false;
   std::optional<Scn> unprotected_scn;
