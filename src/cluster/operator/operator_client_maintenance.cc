@@ -180,8 +180,10 @@ Task<OperatorClient::Outcome> OperatorClient::run_maintenance_end(std::string si
     if (!state) co_return tl::unexpected(state.error());
   }
   if (state->record->configuration.primary_site != site) {
-    const Result<> readiness =
-        co_await context_.wait_for_standby(site, *state->record, context_.settings.timeout);
+    Result<> readiness = co_await context_.wait_for_standby(site, *state->record, context_.settings.timeout);
+    // A site that has kept running passed its barrier before the maintenance.
+    if (readiness)
+      readiness = co_await context_.wait_for_backlog(site, state->record->configuration.primary_site);
     if (!readiness) co_return tl::unexpected(readiness.error());
   }
   ChangeMaintenance request{entry, false};

@@ -280,5 +280,22 @@ TEST(RoleCommandsTest, CommandThatNamesThePrimaryFailsDuringASwitchover) {
   });
 }
 
+TEST(RoleCommandsTest, MaintenanceEndsOnlyWhenAnAsynchronousSiteHasCaughtUp) {
+  check_scenario([](Scenario& scenario) {
+    scenario.workload.stop_clients();
+    settle_cluster(scenario);
+    EXPECT_THAT(run_command(scenario, kRealRun, &OperatorClient::begin_maintenance, "c"),
+                HasSubstr("can be stopped"));
+    set_isolation(scenario, "c", true);
+    scenario.run_for(2s);
+    EXPECT_THAT(run_command(scenario, kRealRun, &OperatorClient::end_maintenance, "c"),
+                match_failure("behind"));
+    set_isolation(scenario, "c", false);
+    settle_cluster(scenario);
+    EXPECT_THAT(run_command(scenario, kRealRun, &OperatorClient::end_maintenance, "c"),
+                HasSubstr("has ended"));
+  });
+}
+
 }  // namespace
 }  // namespace redoguard
