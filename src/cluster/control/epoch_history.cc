@@ -199,6 +199,10 @@ ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTop
   if (!record.is_restart_pending()) configuration.is_degraded = false;
   configuration.version = select_start_scn(record, sites, target);
   if (!promotion.is_lossless) begin_branch(next.branch, sites, promotion.target);
+  // A site that has lost its disk may have been promoted without the store, and must not get that branch
+  // again.
+  if (std::ranges::any_of(statuses, [](const auto& entry) { return entry.second.is_empty(); }))
+    next.branch.child_generation = 0;
   configuration.primary_site = promotion.target;
   configuration.protection_mode = promotion.protection_mode;
   configuration.switchover_target.clear();

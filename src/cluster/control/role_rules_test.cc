@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/control/branch_rules.h"
 #include "cluster/control/fence_rules.h"
 #include "cluster/control/test_roles.h"
 
@@ -360,6 +361,16 @@ TEST_F(RoleRulesTest, StandbyWithAnotherDatabaseIsNoFence) {
   EXPECT_TRUE(check_fence_possible(record_, statuses_));
   ++statuses_.at("b").storage.view.record.configuration.database_id.value;
   EXPECT_FALSE(check_fence_possible(record_, statuses_));
+}
+
+TEST_F(RoleRulesTest, SiteThatLostItsDiskDoesNotRepeatTheBranchOfAnUnnoticedPromotion) {
+  BranchRecord unnoticed = record_.branch;
+  begin_branch(unnoticed, sites_, "c");
+  statuses_["c"].control = {};
+  promote_site("b");
+  update_branch(record_.branch, sites_, true);
+  begin_branch(record_.branch, sites_, "c");
+  EXPECT_GT(record_.branch.generation, unnoticed.generation);
 }
 
 TEST_F(RoleRulesTest, ForeignDatabaseIsRefused) {

@@ -1,0 +1,32 @@
+# Sequence values repeated in copies of a promoted database, and after the loss of etcd
+
+A model's independent test of 0.7.0 found both.
+
+## A restore after a forced promotion
+
+A forced cut kept rows and dropped the reservation of their keys. The promoted database was safe, because its next reservation jumps to the share of its branch. But a restore began a new root branch at the
+stored value, and `last_value`, which `pg_dump` copies, was that value too.
+
+| Option | Why not |
+|---|---|
+| Each transaction depends on the reservations of its values | It adds a vector to the payment path, and misses a value that is taken on one instance and inserted on another, or inserted from an export |
+| Cut at the watermark whenever commits were unprotected | It drops more acknowledged commits, and misses the export too |
+| A background transaction makes the jump after the promotion | A backup can precede it, and a restore can target an earlier SCN |
+| **Whoever reads the state applies the branch** | Chosen |
+
+A restored database keeps the tag of the original, which is half of its identifier, and its branch if a forced promotion precedes the target. `last_value` is the value before the branch's next one.
+
+**Cost.** A restore no longer divides the remaining range anew; `setval` does. A database and its restores differ in 32 random bits of their identifiers instead of 63.
+
+## A new etcd cluster
+
+Generations are unique because etcd issues none twice. After the runbook "Destroyed city", a new cluster continued from the record of the surviving site, and issued the lost city's generations again.
+
+A site that was promoted without etcd and then finds it empty now marks the last generation as unknown. The next three forced promotions extend the path of the branch, which needs no store. After those, etcd
+skips 1,024 generations, because a path holds only 16 promotions. So a repetition needs over 1,024 forced promotions in the lost city that the survivor has missed.
+
+**Cost.** Each of those three gets 1/16 of the previous share, and later ones are too small for `integer`.
+
+A model's lead was true by reading too: a site that was promoted without etcd and lost its disk before another site noticed got the same branch at its next promotion. An epoch that begins while a site is empty now takes a new generation.
+
+**Tests.** `SiteThatLostItsDiskDoesNotRepeatTheBranchOfAnUnnoticedPromotion`, `test_copies_of_a_promoted_database_skip_the_values_of_lost_commits`, `RestoreKeepsTheBranchOfAForcedPromotionThatPrecedesItsTarget` and `NewStoreIssuesNoGenerationOfTheLostOne`.
