@@ -28,3 +28,7 @@ unsupported: SELECT close_account(6), (SELECT max(id) FROM accounts)
 SELECT close_account(2), get_balance(2), get_total(), (SELECT sum(id) FROM accounts WHERE bank = 0), (SELECT sum(balance) FROM accounts WHERE id IN (2, 3))
 UPDATE pending SET account_id = debit(3) + (SELECT balance FROM accounts WHERE id = 3 + pending.id * 0) RETURNING *
 SELECT id, balance, bank, md5(document) FROM accounts
+CREATE FUNCTION open_account() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF NEW.bank = 9 THEN INSERT INTO accounts VALUES (NEW.id, 0, 0); END IF; RETURN NEW; END $$
+CREATE TRIGGER open_account BEFORE INSERT ON accounts FOR EACH ROW EXECUTE FUNCTION open_account()
+INSERT INTO accounts VALUES (7, 5, 9) ON CONFLICT (id) DO UPDATE SET balance = 5
+INSERT INTO accounts VALUES (1, 5, 1) ON CONFLICT (id) DO UPDATE SET balance = 5 RETURNING id, balance

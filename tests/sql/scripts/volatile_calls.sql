@@ -43,3 +43,8 @@ INSERT INTO entries (id) SELECT nextval('ids') FROM numbers
 INSERT INTO entries (id) SELECT nextval('ids') FROM entries WHERE id < 4
 MERGE INTO entries USING numbers ON id = -n WHEN NOT MATCHED THEN INSERT (root_id, id) VALUES (currval('ids'), nextval('ids'))
 SELECT * FROM entries
+-- The prefetcher of large values does not repeat a volatile condition.
+CREATE TABLE documents (id int PRIMARY KEY, body text)
+INSERT INTO documents SELECT n, (SELECT string_agg(md5((n * 1000 + m)::text), '' ORDER BY m) FROM generate_series(1, 900) m) FROM generate_series(1, 60) n
+SELECT count(md5(body)) FROM documents WHERE nextval('calls') % 2 = 0
+SELECT currval('calls')

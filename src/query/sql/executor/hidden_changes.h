@@ -17,6 +17,7 @@ class HiddenChanges {
   // `row` is empty if the key was absent.
   void record_row(Execution& writer, ByteSpan key, std::span<const Value> row, RowMovement movement);
 
+  [[nodiscard]] bool contains_key(ByteSpan key) const { return rows_.get_rows().contains(key); }
   // For a row that `source` has loaded from the store. Loads its previous version in place of a changed one.
   // Returns false if the scan must skip it.
   [[nodiscard]] bool restore_row(Execution& execution, const RowSource& source, ByteSpan key) const;

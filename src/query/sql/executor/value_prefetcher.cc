@@ -1,5 +1,6 @@
 #include "query/sql/executor/value_prefetcher.h"
 
+#include "query/sql/functions/functions.h"
 #include "query/sql/table/row_codec.h"
 
 namespace redoguard::sql {
@@ -16,12 +17,11 @@ class FilterProbe final : public ValueLoader {
  public:
   explicit FilterProbe(Execution& execution) : execution_(execution), context_(execution.context) {
     context_.session = nullptr;  // The answers of session functions are logged.
-    context_.random = nullptr;   // Otherwise the values that the scan gets would depend on prefetching.
   }
 
   bool may_qualify(const std::optional<Expression>& filter, std::span<const Value> row, Arena& arena) try {
     needs_reference_ = false;
-    return !filter || contains_kind(*filter, ExpressionKind::kExternal) ||
+    return !filter || contains_kind(*filter, ExpressionKind::kExternal) || has_side_effects(*filter) ||
            Evaluator{context_, arena, execution_.buffers.slots, row}.evaluate_expression(*filter).is_true() ||
            needs_reference_;
   } catch (const SqlError& error) {

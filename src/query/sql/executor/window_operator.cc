@@ -3,6 +3,7 @@
 #include "query/sql/executor/operators.h"
 #include "query/sql/executor/row_sorter.h"
 #include "query/sql/functions/aggregates.h"
+#include "query/sql/functions/functions.h"
 #include "query/sql/types/value_codec.h"
 
 namespace redoguard::sql {
@@ -133,12 +134,31 @@ class PartitionEvaluator {
     return frame.exclusion != WindowFrame::Exclusion::kCurrentRow && get_peers().contains(index);
   }
 
-  // An accumulator continues while its frame only grows at the end.
+  // Removes the rows before `rows` from the accumulator. Returns false if it must start again instead.
+  bool advance_frame_start(const WindowFunction& function, RowRange rows, FunctionState& state) {
+    if (state.accumulator == nullptr || rows.begin < state.rows.begin || rows.end < state.rows.end ||
+        function.frame.exclusion != WindowFrame::Exclusion::kNone)
+      return false;
+    if (rows.begin == state.rows.begin) return true;
+    const Aggregate& aggregate = function.aggregate;
+    if (rows.begin >= state.rows.end || has_random_call(aggregate.call) ||
+        (aggregate.filter && has_random_call(*aggregate.filter)))
+      return false;
+    for (; state.rows.begin < rows.begin; ++state.rows.begin) {
+      const NestedFrame frame(execution_);
+      execution_.start_row();
+      load_row(state.rows.begin);
+      if (evaluate_aggregate_arguments(execution_, aggregate, arguments_) &&
+          !state.accumulator->remove_values(arguments_))
+        return false;
+    }
+    return true;
+  }
+
   Value compute_aggregate(const WindowFunction& function, FunctionState& state) {
     const RowRange rows = locate_frame(function.frame);
     const AggregateCall call{function.aggregate.call, execution_.context};
-    if (state.accumulator == nullptr || rows.begin != state.rows.begin || rows.end < state.rows.end ||
-        function.frame.exclusion != WindowFrame::Exclusion::kNone) {
+    if (!advance_frame_start(function, rows, state)) {
       state.memory = std::make_unique<WorkMemory>(kWindowOperation);
       state.accumulator = create_accumulator(call.expression, *state.memory);
       state.rows = {rows.begin, rows.begin};

@@ -384,7 +384,9 @@ class RowWriter {
   // `key` is that of the existing row.
   void resolve_conflict(const InsertPlan& insert, ByteSpan key, const ProposedRow& proposed) {
     if (insert.conflict_action == ConflictAction::kSkip) return;
+    const HiddenChanges* trigger_changes = find_hidden_changes(execution_, table_);
     if ((affected_keys_ != nullptr && affected_keys_->find_key(key)) ||
+        (trigger_changes != nullptr && trigger_changes->contains_key(key)) ||
         (changes_ != nullptr && changes_->get_rows().contains(key))) {
       throw_error(sqlstate::kCardinalityViolation,
                   "ON CONFLICT DO UPDATE command cannot affect row a second time");

@@ -37,6 +37,10 @@ class CountAccumulator final : public Accumulator {
   void add_values(const AggregateCall& /*call*/, std::span<const Value> arguments) override {
     count_ += arguments[0].is_null() ? 0 : 1;
   }
+  bool remove_values(std::span<const Value> arguments) override {
+    count_ -= arguments[0].is_null() ? 0 : 1;
+    return true;
+  }
   Value compute_result(const AggregateCall& /*call*/, Arena& /*arena*/) const override {
     return Value::make_integer(count_);
   }
@@ -58,6 +62,12 @@ class IntegerSumAccumulator final : public Accumulator {
     sum_ += arguments[0].get_integer();
     ++count_;
   }
+  bool remove_values(std::span<const Value> arguments) override {
+    if (arguments[0].is_null()) return true;
+    sum_ -= arguments[0].get_integer();
+    --count_;
+    return true;
+  }
   Value compute_result(const AggregateCall& call, Arena& arena) const override {
     if (count_ == 0) return {};
     if (get_aggregate_function(call.expression) != AggregateFunction::kSum ||
@@ -72,6 +82,23 @@ class IntegerSumAccumulator final : public Accumulator {
   __int128_t sum_ = 0;
 };
 
+// A sum has the greatest scale of its values, which it keeps after a subtraction.
+class ScaleCounter {
+ public:
+  void add_value(ByteSpan numeric) {
+    const int scale = get_numeric_scale(numeric);
+    if (scale > max_scale_) count_ = 0;
+    max_scale_ = std::max(max_scale_, scale);
+    count_ += scale == max_scale_ ? 1 : 0;
+  }
+  // Returns false if no other value has the greatest scale.
+  bool remove_value(ByteSpan numeric) { return get_numeric_scale(numeric) < max_scale_ || --count_ > 0; }
+
+ private:
+  int max_scale_ = 0;
+  int64_t count_ = 0;  // Of the values with that scale.
+};
+
 class NumericSumAccumulator final : public Accumulator {
  public:
   explicit NumericSumAccumulator(MemoryResource& memory) : sum_(&memory) {}
@@ -80,6 +107,14 @@ class NumericSumAccumulator final : public Accumulator {
     if (arguments[0].is_null()) return;
     const ByteSpan value = arguments[0].get_bytes();
     sum_.assign(count_++ == 0 ? Bytes(value) : add_numerics(sum_, value));
+    scales_.add_value(value);
+  }
+  bool remove_values(std::span<const Value> arguments) override {
+    if (arguments[0].is_null()) return true;
+    const ByteSpan value = arguments[0].get_bytes();
+    sum_.assign(subtract_numerics(sum_, value));
+    --count_;
+    return scales_.remove_value(value);
   }
   Value compute_result(const AggregateCall& call, Arena& arena) const override {
     return count_ == 0 ? Value() : finish_numeric_sum(call, sum_, count_, arena);
@@ -87,6 +122,7 @@ class NumericSumAccumulator final : public Accumulator {
 
  private:
   int64_t count_ = 0;
+  ScaleCounter scales_;
   std::pmr::string sum_;
 };
 
@@ -102,6 +138,15 @@ class NumericVarianceAccumulator final : public Accumulator {
     sum_.assign(add_numerics(sum_, value));
     square_sum_.assign(add_numerics(square_sum_, multiply_numerics(value, value)));
     ++count_;
+    scales_.add_value(value);
+  }
+  bool remove_values(std::span<const Value> arguments) override {
+    if (arguments[0].is_null()) return true;
+    const ByteSpan value = arguments[0].get_bytes();
+    sum_.assign(subtract_numerics(sum_, value));
+    square_sum_.assign(subtract_numerics(square_sum_, multiply_numerics(value, value)));
+    --count_;
+    return scales_.remove_value(value);
   }
   Value compute_result(const AggregateCall& call, Arena& arena) const override {
     using enum AggregateFunction;
@@ -118,6 +163,7 @@ class NumericVarianceAccumulator final : public Accumulator {
 
  private:
   int64_t count_ = 0;
+  ScaleCounter scales_;
   std::pmr::string sum_;
   std::pmr::string square_sum_;
 };

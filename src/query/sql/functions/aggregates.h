@@ -54,6 +54,9 @@ class Accumulator {
  public:
   // `arguments` are valid during the call, and may be NULL.
   virtual void add_values(const AggregateCall& call, std::span<const Value> arguments) = 0;
+  // Undoes an earlier add_values. Returns false if the result would not be exact; the object is then
+  // unusable.
+  [[nodiscard]] virtual bool remove_values(std::span<const Value> /*arguments*/) { return false; }
   // The result borrows from `arena` or, until the next add_values, from this object.
   [[nodiscard]] virtual Value compute_result(const AggregateCall& call, Arena& arena) const = 0;
 

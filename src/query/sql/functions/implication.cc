@@ -28,6 +28,41 @@ bool rejects_null(const Expression& condition, const Expression& operand) {
           is_operand(condition.arguments[0]));
 }
 
+bool depends_only_on_parameters(const Expression& expression) {
+  return expression.is_invariant && contains_kind(expression, ExpressionKind::kSlot) &&
+         !contains_kind(expression, ExpressionKind::kExternal);
+}
+
+// For two comparisons or lists that differ only where `premise` has parameters and `conclusion` constants.
+std::optional<std::vector<Expression>> match_parameters(const Expression& premise,
+                                                        const Expression& conclusion) {
+  const bool is_equality = premise.kind == ExpressionKind::kComparison && premise.integer == kEqual;
+  if (premise.operand_type != conclusion.operand_type) return std::nullopt;
+  if (is_equality && conclusion.kind == ExpressionKind::kIn &&
+      depends_only_on_parameters(premise.arguments[1]) &&
+      have_same_value(premise.arguments[0], conclusion.arguments[0]) &&
+      std::ranges::all_of(std::span(conclusion.arguments).subspan(1), &Expression::is_invariant)) {
+    std::vector<Expression> operands = conclusion.arguments;
+    operands[0] = premise.arguments[1];
+    return make_list(
+        make_operation(ExpressionKind::kIn, kBooleanType, std::move(operands), premise.operand_type));
+  }
+  if ((premise.kind != ExpressionKind::kComparison && premise.kind != ExpressionKind::kIn) ||
+      premise.kind != conclusion.kind || premise.integer != conclusion.integer ||
+      premise.arguments.size() != conclusion.arguments.size())
+    return std::nullopt;
+  std::vector<Expression> guards;
+  for (size_t index = 0; index < premise.arguments.size(); ++index) {
+    const Expression& operand = premise.arguments[index];
+    const Expression& expected = conclusion.arguments[index];
+    if (have_same_value(operand, expected)) continue;
+    if (!depends_only_on_parameters(operand) || !expected.is_invariant) return std::nullopt;
+    guards.push_back(make_operation(ExpressionKind::kComparison, kBooleanType, {operand, expected},
+                                    premise.operand_type, kEqual));
+  }
+  return guards;
+}
+
 }  // namespace
 
 bool have_same_value(const Expression& left, const Expression& right) {
@@ -56,6 +91,26 @@ bool implies_condition(const Expression& premise, const Expression& conclusion) 
   }
   return conclusion.kind == ExpressionKind::kNot && conclusion.arguments[0].kind == ExpressionKind::kIsNull &&
          rejects_null(premise, conclusion.arguments[0].arguments[0]);
+}
+
+std::optional<std::vector<Expression>> find_implication_guards(const Expression& premise,
+                                                               const Expression& conclusion) {
+  std::vector<Expression> guards;
+  if (implies_condition(premise, conclusion)) return guards;
+  if (conclusion.kind == ExpressionKind::kAnd) {
+    for (const Expression& part : conclusion.arguments) {
+      std::optional<std::vector<Expression>> part_guards = find_implication_guards(premise, part);
+      if (!part_guards) return std::nullopt;
+      std::ranges::move(*part_guards, std::back_inserter(guards));
+    }
+    return guards;
+  }
+  if (premise.kind != ExpressionKind::kAnd) return match_parameters(premise, conclusion);
+  for (const Expression& part : premise.arguments) {
+    if (std::optional<std::vector<Expression>> part_guards = find_implication_guards(part, conclusion))
+      return part_guards;
+  }
+  return std::nullopt;
 }
 
 }  // namespace redoguard::sql

@@ -10,5 +10,9 @@ namespace redoguard::sql {
 [[nodiscard]] bool have_same_value(const Expression& left, const Expression& right);
 // Whether `conclusion` is true for every row for which `premise` is true.
 [[nodiscard]] bool implies_condition(const Expression& premise, const Expression& conclusion);
+// Conditions on the parameters in `premise` under which it implies `conclusion`. Empty if it always does, and
+// nullopt if none are known.
+[[nodiscard]] std::optional<std::vector<Expression>> find_implication_guards(const Expression& premise,
+                                                                             const Expression& conclusion);
 
 }  // namespace redoguard::sql

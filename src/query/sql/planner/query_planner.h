@@ -37,7 +37,7 @@ struct JoinPlan {
 // Moves each conjunct that equates registers inside `build_registers` with others.
 [[nodiscard]] HashKeys take_hash_keys(std::vector<Expression>& conjuncts, RegisterRange build_registers);
 
-// In source_planner.cc.
+// In scan_planner.cc.
 struct TablePath {
   RowSource source;
   bool is_ordered = false;
@@ -46,6 +46,23 @@ struct TablePath {
 // Only the columns of `source` may change during the scan. The filter has all `conjuncts`.
 [[nodiscard]] TablePath choose_table_path(const Source& source, std::vector<Expression> conjuncts,
                                           const RequestedOrder& order = {});
+
+// A partial index that choose_table_path takes once it has `condition` as a further conjunct.
+struct PartialIndexUse {
+  Expression condition;
+  std::optional<Expression>
+      guard;  // On parameters. If there is one, the other conjuncts imply `condition` only under it.
+};
+
+// nullopt if the path for the prepared `conjuncts` alone is as good.
+[[nodiscard]] std::optional<PartialIndexUse> find_partial_index(Planner& planner, const Source& source,
+                                                                const std::vector<Expression>& conjuncts,
+                                                                const RequestedOrder& order = {});
+[[nodiscard]] JoinPlan plan_table(Planner& planner, const Source& source, std::vector<Expression> conjuncts,
+                                  RegisterSet required, RequestedOrder order);
+
+// In source_planner.cc.
+[[nodiscard]] std::string get_relation_label(const Source& source);
 // Plans one source that is not an inner or left join, and applies `conjuncts`.
 [[nodiscard]] JoinPlan plan_source(Planner& planner, Source& source, std::vector<Expression> conjuncts,
                                    RegisterSet required, const RequestedOrder& order = {});

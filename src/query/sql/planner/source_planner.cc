@@ -11,75 +11,6 @@ namespace {
 
 constexpr double kAssumedFunctionRowCount = 100;
 
-void shift_registers(Expression& expression, int64_t distance) {
-  if (expression.kind == ExpressionKind::kColumn) expression.integer += distance;
-  for (Expression& argument : expression.arguments) shift_registers(argument, distance);
-}
-
-void shift_key_conditions(RowSource& source, int64_t distance) {
-  for (std::vector<Expression>& values : source.key_values) {
-    for (Expression& value : values) shift_registers(value, distance);
-  }
-  for (KeyBound& bound : source.bounds) shift_registers(bound.value, distance);
-}
-
-// Marks the subexpressions that have one value during a scan of `columns`.
-void mark_scan_invariants(Expression& expression, RegisterRange columns) {
-  if (expression.is_invariant) return;
-  for (Expression& argument : expression.arguments) mark_scan_invariants(argument, columns);
-  expression.is_invariant = expression.kind == ExpressionKind::kColumn
-                                ? !columns.contains(expression.integer)
-                                : expression.kind != ExpressionKind::kLetOperand &&
-                                      std::ranges::all_of(expression.arguments, &Expression::is_invariant) &&
-                                      !has_random_call(expression);
-}
-
-void choose_decoded_columns(const RegisterSet& required, RegisterRange columns, RowSource& source) {
-  source.reads_key = false;
-  source.value_column_count = 0;
-  for (const size_t index : select_registers(required, columns)) {
-    if (source.table->columns[index - columns.begin].is_in_value) {
-      source.value_column_count = index - columns.begin + 1;
-    } else {
-      source.reads_key = true;
-    }
-  }
-}
-
-std::string get_relation_label(const Source& source) {
-  return source.alias.empty() ? source.name : source.name + " " + source.alias;
-}
-
-JoinPlan plan_table(Planner& planner, const Source& source, std::vector<Expression> conjuncts,
-                    RegisterSet required, const RequestedOrder& order) {
-  TableScanNode scan;
-  // The scan must not see what the functions of the statement write, so it ends before any of them runs.
-  const bool is_materialized = planner.binder.call_effect >= CallEffect::kWrites;
-  std::vector<Expression> late_conjuncts =
-      is_materialized ? take_conjuncts(conjuncts, has_random_call) : std::vector<Expression>();
-  for (const Expression& conjunct : late_conjuncts) add_registers(conjunct, required);
-  // The previous versions of changed rows follow the other rows.
-  PlanTable& used = planner.body.tables[source.table_index];
-  const bool reads_changed_rows = used.retains_changed_rows;
-  if (is_materialized && used.scan_count != SIZE_MAX)
-    used.scan_count = planner.is_repeated ? SIZE_MAX : used.scan_count + 1;
-  if (reads_changed_rows || is_materialized || planner.binder.is_in_routine())
-    scan.complete_filter = join_conjuncts(conjuncts);
-  TablePath path =
-      choose_table_path(source, std::move(conjuncts), reads_changed_rows ? RequestedOrder() : order);
-  scan.source = std::move(path.source);
-  scan.is_ordered = path.is_ordered;
-  if (scan.source.filter) add_registers(*scan.source.filter, required);
-  choose_decoded_columns(required, source.columns, scan.source);
-  if (required.contains(*source.row_key_register)) scan.row_key_register = source.row_key_register;
-  planner.record_scan(scan.source);
-  PlanNode node = planner.make_node(std::move(scan));
-  node.relation_name = get_relation_label(source);
-  if (is_materialized)
-    node = planner.make_node(MaterializeNode{select_registers(required, source.registers)}, std::move(node));
-  return {add_filter(planner, std::move(node), std::move(late_conjuncts)), path.is_ordered};
-}
-
 // Applies `conjuncts`, which read `columns`, to one branch of a source.
 PlanNode plan_branch(Planner& planner, Query& query, std::vector<Expression> row, RegisterRange columns,
                      std::span<const Expression> conjuncts, RegisterSet required) {
@@ -229,36 +160,8 @@ PlanNode plan_unfiltered_source(Planner& planner, Source& source, RegisterSet re
 
 }  // namespace
 
-// The key planner sees the columns of the table from index 0.
-TablePath choose_table_path(const Source& source, std::vector<Expression> conjuncts,
-                            const RequestedOrder& order) {
-  const auto first_register = static_cast<int64_t>(source.columns.begin);
-  TablePath path{{.filter = join_conjuncts(std::move(conjuncts))}};
-  RowSource& rows = path.source;
-  if (rows.filter) {
-    mark_scan_invariants(*rows.filter, source.columns);
-    shift_registers(*rows.filter, -first_register);
-  }
-  std::deque<Expression> order_values;
-  RequestedOrder shifted_order = order;
-  // The key planner ignores the keys after a unique one, which is wrong if other sources multiply the rows.
-  if (std::ranges::any_of(order.keys, [&source](const auto& key) {
-        const RegisterSet registers = list_registers(*key.first);
-        return select_registers(registers, source.columns).size() < registers.size();
-      }))
-    shifted_order = {};
-  for (auto& [value, sort_order] : shifted_order.keys) {
-    shift_registers(order_values.emplace_back(*value), -first_register);
-    value = &order_values.back();
-  }
-  path.is_ordered = choose_access_path(*source.table, shifted_order, rows);
-  if (rows.filter) shift_registers(*rows.filter, first_register);
-  shift_key_conditions(rows, first_register);
-  if (rows.partition_conditions) shift_key_conditions(*rows.partition_conditions, first_register);
-  rows.table = source.table;
-  rows.table_index = source.table_index;
-  rows.first_register = source.columns.begin;
-  return path;
+std::string get_relation_label(const Source& source) {
+  return source.alias.empty() ? source.name : source.name + " " + source.alias;
 }
 
 JoinPlan plan_source(Planner& planner, Source& source, std::vector<Expression> conjuncts,

@@ -246,6 +246,10 @@ void plan_modification(Planner& planner, ModifyPlan& modify, Query& query) {
     planner.hoist_invariants(*query.filter);
     append_conjuncts(std::move(*query.filter), conjuncts);
   }
+  if (find_partial_index(planner, query.sources[0], conjuncts)) {
+    query.filter = join_conjuncts(std::move(conjuncts));
+    return plan_modified_rows(planner, modify, query);
+  }
   modify.source = choose_table_path(query.sources[0], std::move(conjuncts)).source;
   planner.record_scan(modify.source);
 }
@@ -272,6 +276,8 @@ std::variant<InsertPlan, ModifyPlan> plan_write(Planner& planner, BoundWrite wri
       planner.binder.call_effect >= CallEffect::kWrites)
     throw_unsupported("a function that writes with ON CONFLICT DO UPDATE or DELETE ... RETURNING");
   if (auto* insert = std::get_if<InsertPlan>(&write.operation)) {
+    // It looks up each conflicting row, which a trigger must not have changed.
+    if (holds_loaded_row) planner.body.tables[insert->target.table_index].scan_count = SIZE_MAX;
     plan_insert(planner, *insert, write.query);
   } else {
     plan_modification(planner, std::get<ModifyPlan>(write.operation), *write.query);
