@@ -9,6 +9,21 @@ namespace {
 
 constexpr uint64_t kFrameVerificationSize = 2 * kMebibyte;
 
+// The ranges before `ends` that the ascending `ranges` omit.
+std::vector<StreamRange> list_absent_ranges(const std::vector<StreamRange>& ranges,
+                                            const std::vector<StreamPosition>& ends) {
+  std::vector<StreamRange> absent_ranges;
+  auto range = ranges.begin();
+  for (StreamIndex stream = 0; stream < ends.size(); ++stream) {
+    RedoOffset offset;
+    for (; range != ranges.end() && range->stream == stream; offset = (range++)->end) {
+      if (offset < range->start) absent_ranges.push_back({stream, offset, range->start});
+    }
+    if (offset < ends[stream].offset) absent_ranges.push_back({stream, offset, ends[stream].offset});
+  }
+  return absent_ranges;
+}
+
 }  // namespace
 
 CheckpointReader::CheckpointReader(OperatorContext& context, std::string site, const StorageStatus& status,
@@ -203,6 +218,25 @@ Task<Result<std::vector<StreamRange>>> CheckpointReader::list_value_ranges(Value
           {range.stream, range.start, {std::min(range.start.value + max_size, range.end.value)}});
   }
   co_return ranges;
+}
+
+Task<Result<>> CheckpointReader::verify_absent_values(const std::vector<StreamRange>& stored_ranges) {
+  const std::vector<StreamRange> absent_ranges = list_absent_ranges(stored_ranges, checkpoint_.starts);
+  if (absent_ranges.empty()) co_return Result<>();
+  if (Result<> outcome = verify_values_during_read(absent_ranges); !outcome) co_return outcome;
+  // The verification may have repaired a segment.
+  const ValuePosition start;
+  const Result<std::vector<StreamRange>> ranges = co_await list_value_ranges(start);
+  if (!ranges) co_return get_outcome(ranges);
+  for (const StreamRange& range : *ranges) {
+    const auto absent = std::ranges::upper_bound(absent_ranges, ValuePosition{range.stream, range.start}, {},
+                                                 [](const StreamRange& other) {
+                                                   return ValuePosition{other.stream, other.end};
+                                                 });
+    if (absent != absent_ranges.end() && absent->stream == range.stream && absent->start < range.end)
+      co_return make_error(ErrorCode::kUnavailable, "site {} has repaired a missing segment", source_.site);
+  }
+  co_return Result<>();
 }
 
 void CheckpointReader::select_values(const std::vector<StreamRange>& ranges, ValueReadOptions options) {

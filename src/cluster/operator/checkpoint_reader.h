@@ -51,6 +51,9 @@ class CheckpointReader {
   // What the site stores from `start` up to the checkpoint's redo, in ascending ranges that each fit one
   // request. They include unreferenced bytes: a commit after the checkpoint may reference a value before it.
   Task<Result<std::vector<StreamRange>>> list_value_ranges(ValuePosition start);
+  // Fails if a row references bytes that `stored_ranges`, the result of list_value_ranges from the start,
+  // omits. A site that has lost writes of its slot tables takes segments for deleted.
+  Task<Result<>> verify_absent_values(const std::vector<StreamRange>& stored_ranges);
   // Begins the batches of read_values. `ranges` are parts of those from list_value_ranges.
   void select_values(const std::vector<StreamRange>& ranges, ValueReadOptions options);
   Task<Result<ValueBatch>> read_values() { return value_reader_->read_batch(); }

@@ -214,6 +214,24 @@ TEST_F(CheckpointReaderTest, ChecksTheReferencesIntoValidFramesOfADroppedHistory
   }
 }
 
+TEST_F(CheckpointReaderTest, ChecksTheReferencesIntoRangesThatTheSiteHasNotListed) {
+  std::vector<StreamRange> checked_ranges;
+  Result<> outcome = make_error(ErrorCode::kCorruption, "missing");
+  checks.check_values = [&](const std::string& /*site*/, const std::vector<StreamRange>& ranges) {
+    checked_ranges = ranges;
+    return outcome;
+  };
+  open_reader();
+  std::vector<StreamRange> ranges = run_task(reader->list_value_ranges({})).value();
+  EXPECT_TRUE(run_task(reader->verify_absent_values(ranges)));
+  const std::vector<StreamRange> absent_ranges{ranges.front(), ranges[2], ranges.back()};
+  std::erase_if(ranges, [&](const StreamRange& range) { return std::ranges::count(absent_ranges, range); });
+  EXPECT_EQ(get_error_code(run_task(reader->verify_absent_values(ranges))), ErrorCode::kCorruption);
+  EXPECT_EQ(checked_ranges, absent_ranges);
+  outcome = {};  // As after a repair.
+  EXPECT_EQ(get_error_code(run_task(reader->verify_absent_values(ranges))), ErrorCode::kUnavailable);
+}
+
 TEST_F(CheckpointReaderTest, EqualCopyDoesNotConfirmBytesWithoutAFrameHeader) {
   const uint64_t headless_size = expected_frames.size();
   ASSERT_TRUE(write_checkpoint(append_values(1, kPageSize)));

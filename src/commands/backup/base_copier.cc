@@ -104,7 +104,7 @@ void BaseCopier::open_reader(const StorageStatus& source) {
   const std::vector<StreamRange> missing_ranges = reuse_values(directory_.get_catalog(), ranges);
   reader_ = reader;
   reader_->select_values(missing_ranges, {throttle_.get_batch_size(), other_sites_});
-  are_values_copied_ = missing_ranges.empty();
+  stored_ranges_ = ranges;
   value_size_ = get_total_size(ranges);
   remaining_value_size_ = get_total_size(missing_ranges);
   report_progress();
@@ -145,24 +145,32 @@ void BaseCopier::copy_pages(TimePoint deadline) {
   }
 }
 
-Task<Result<BaseCopier::ValueRead>> BaseCopier::read_value_batch(OperatorContext& /*context*/,
-                                                                 SharedReader reader) {
+Task<Result<BaseCopier::ValueRead>> BaseCopier::read_value_batch(
+    OperatorContext& /*context*/, SharedReader reader,
+    std::optional<std::vector<StreamRange>> stored_ranges) {
+  if (stored_ranges) {
+    const Result<> outcome = co_await reader->verify_absent_values(*stored_ranges);
+    if (!outcome) co_return tl::unexpected(outcome.error());
+  }
   Result<ValueBatch> batch = co_await reader->read_values();
   if (!batch) co_return tl::unexpected(batch.error());
   co_return ValueRead{std::move(*batch), reader->get_consistent_scn()};
 }
 
+void BaseCopier::start_value_read() {
+  value_read_ = cluster_.start_task(read_value_batch, reader_, std::exchange(stored_ranges_, std::nullopt));
+}
+
 // A read that verifies values scans tables, so it continues while the caller archives redo.
 CopyState BaseCopier::copy_values(TimePoint deadline) {
-  if (!value_read_.valid()) value_read_ = cluster_.start_task(read_value_batch, reader_);
+  if (!value_read_.valid()) start_value_read();
   CopyState state = CopyState::kReading;
   while (value_read_.valid() && value_read_.wait_until(deadline) == std::future_status::ready) {
     const auto [batch, consistent_scn] = get_value<SiteError>(value_read_.get());
     remaining_value_size_ = batch.unread_size;
     are_values_copied_ = batch.is_last;
     throttle_.wait_for_budget(batch.read_size);
-    if (!batch.is_last && Clock::now() < deadline)
-      value_read_ = cluster_.start_task(read_value_batch, reader_);
+    if (!batch.is_last && Clock::now() < deadline) start_value_read();
     raise_first_scn(consistent_scn);
     store_values(batch.parts);
     if (batch.is_last || !batch.parts.empty()) state = CopyState::kAdvanced;

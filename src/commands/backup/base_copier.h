@@ -32,7 +32,9 @@ class BaseCopier {
   };
 
   static Task<Result<ValueRead>> read_value_batch(OperatorContext& context,
-                                                  std::shared_ptr<CheckpointReader> reader);
+                                                  std::shared_ptr<CheckpointReader> reader,
+                                                  std::optional<std::vector<StreamRange>> stored_ranges);
+  void start_value_read();
   [[nodiscard]] BaseBackup& get_base() { return directory_.get_catalog().series.back().bases.back(); }
   void open_reader(const StorageStatus& source);
   void copy_pages(TimePoint deadline);
@@ -47,6 +49,8 @@ class BaseCopier {
   std::string site_;
   std::vector<std::string> other_sites_;
   std::shared_ptr<CheckpointReader> reader_;  // Used on the loop, where a read may outlive this object.
+  // Those of the source, until the first read of values has verified that they are complete.
+  std::optional<std::vector<StreamRange>> stored_ranges_;
   std::future<Result<ValueRead>> value_read_;
   bool are_values_copied_ = false;
   uint64_t value_size_ = 0;

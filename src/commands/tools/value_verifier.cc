@@ -97,9 +97,23 @@ class ValueVerifier {
   }
 
  private:
-  static std::vector<sql::TableRecord> list_tables_with_values(const RunContext& run) {
+  // Whether `size` bytes from `position` overlap `ranges_`, or that is empty.
+  [[nodiscard]] bool is_selected(const ValuePosition& position, uint64_t size) const {
+    if (ranges_.empty()) return true;
+    const auto range = std::ranges::upper_bound(ranges_, position, {}, [](const StreamRange& other) {
+      return ValuePosition{other.stream, other.end};
+    });
+    return range != ranges_.end() && range->stream == position.stream &&
+           range->start.value < position.offset.value + size;
+  }
+
+  [[nodiscard]] std::vector<sql::TableRecord> list_tables_with_values(const RunContext& run) const {
     std::set<uint64_t> tree_stamps;
-    for (const auto& [key, size] : read_value_usage(run).usage) tree_stamps.insert(key.tree_stamp);
+    for (const auto& [key, size] : read_value_usage(run).usage) {
+      const StreamRange granule = get_granule(key.granule_start);
+      if (is_selected(key.granule_start, granule.end.value - granule.start.value))
+        tree_stamps.insert(key.tree_stamp);
+    }
     std::vector<sql::TableRecord> records = list_table_records(run);
     std::erase_if(records,
                   [&](const sql::TableRecord& record) { return !tree_stamps.contains(record.tree.stamp); });
@@ -189,17 +203,6 @@ class ValueVerifier {
     }
   }
 
-  [[nodiscard]] bool is_selected(const ValueReference& reference) const {
-    if (ranges_.empty()) return true;
-    const auto& [stream, offset] = reference.position;
-    const auto range =
-        std::ranges::upper_bound(ranges_, reference.position, {}, [](const StreamRange& other) {
-          return ValuePosition{other.stream, other.end};
-        });
-    return range != ranges_.end() && range->stream == stream &&
-           range->start.value < offset.value + reference.size;
-  }
-
   void verify_table(const sql::Table& table, bool compares_counters) {
     if (std::exchange(progress_.partial_tree_stamp, table.tree.stamp) != table.tree.stamp)
       progress_.next_key.clear();
@@ -209,8 +212,9 @@ class ValueVerifier {
       ScannedRows rows;
       const auto scan_rows = [&](const RunContext& run) {
         rows = scan_references(run, table, progress_.next_key, chunk_row_count_);
-        std::erase_if(rows.references,
-                      [this](const RowReference& row) { return !is_selected(row.reference); });
+        std::erase_if(rows.references, [this](const RowReference& row) {
+          return !is_selected(row.reference.position, row.reference.size);
+        });
       };
       repeat_on_snapshot([&](const RunContext& run) {
         scan_rows(run);
