@@ -632,5 +632,53 @@ TEST_F(RowLockTest, LocksEndAlthoughTheirReleaseIsRefused) {
   EXPECT_THAT(list_locked_accounts(), IsEmpty());
 }
 
+TEST_F(RowLockTest, RowsThatAStatementSkipsOrFiltersOutAreLocked) {
+  WireClient holder = connect_client();
+  const auto expect_locks = [&](std::string_view query, const std::vector<int>& account_ids) {
+    EXPECT_THAT(holder.run_query(fmt::format("BEGIN; {}", query)), EndsWith("Z(T)")) << query;
+    EXPECT_EQ(list_locked_accounts(), account_ids) << query;
+    holder.run_query("ROLLBACK");
+  };
+  expect_locks(
+      "INSERT INTO accounts VALUES (2, 0) ON CONFLICT (id) DO UPDATE SET balance = 0 WHERE false RETURNING "
+      "id",
+      {2});
+  expect_locks(
+      "WITH locked AS (SELECT id FROM accounts WHERE id < 3 FOR UPDATE) SELECT id FROM locked WHERE id = 2",
+      {1, 2});
+  holder.run_query(R"(
+      CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN NULL; END $$;
+      CREATE TRIGGER skip_row BEFORE UPDATE OR DELETE ON accounts FOR EACH ROW WHEN (OLD.id = 3)
+      EXECUTE FUNCTION skip_row())");
+  expect_locks("UPDATE accounts SET balance = 0 WHERE id = 3 RETURNING id", {3});
+  expect_locks("DELETE FROM accounts WHERE id = 3 RETURNING id", {3});
+}
+
+TEST_F(RowLockTest, LockingClauseOfATriggerLocksItsRowsAndNoOthers) {
+  WireClient holder = connect_client();
+  holder.run_query(R"(
+      CREATE TABLE holds (account bigint);
+      CREATE TABLE requests (account bigint);
+      CREATE FUNCTION lock_account() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          RAISE NOTICE 'locking';
+          PERFORM FROM accounts WHERE id = NEW.account FOR UPDATE;
+          UPDATE accounts SET balance = 0 WHERE id = 3;
+          RETURN NEW; END $$;
+      CREATE FUNCTION add_hold() RETURNS trigger LANGUAGE plpgsql AS $$
+      BEGIN INSERT INTO holds VALUES (NEW.account); RETURN NEW; END $$;
+      CREATE TRIGGER lock_account BEFORE INSERT ON holds FOR EACH ROW EXECUTE FUNCTION lock_account();
+      CREATE TRIGGER add_hold AFTER INSERT ON requests FOR EACH ROW EXECUTE FUNCTION add_hold())");
+  for (const std::string_view table : {"holds", "requests"}) {
+    // After a locking clause, the next round trip is a locking read.
+    for (const std::string& start : {std::string("BEGIN"), "BEGIN; " + format_locking_read(2)}) {
+      holder.run_query(start);
+      EXPECT_EQ(holder.run_query(fmt::format("INSERT INTO {} VALUES (1)", table)),
+                "N(00000) C(INSERT 0 1) Z(T)");
+      EXPECT_THAT(list_locked_accounts({1, 3}), ElementsAre(1)) << table << ' ' << start;
+      EXPECT_EQ(holder.run_query("COMMIT"), kCommitted);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -5,12 +5,15 @@
 namespace redoguard {
 
 // The part of a ProgramSubmission that lets the writer run stored calls and other statements that are not
-// precomputed without a session: it offers them sequence values, and names their rows for placement.
+// precomputed without a session: it offers them sequence values, and names their rows for placement. A
+// statement that has run on a snapshot gets an offer only if it needs more values than it took there.
 class CallSubmission {
  public:
-  // `statements` has one element for each statement of `builder`. Both must outlive it.
+  // `statements` has one element for each statement of `builder`. Both must outlive it. Without
+  // `serves_deferred_statements`, those go to a snapshot for their values.
   CallSubmission(SequenceLender& lender, const ProgramBuilder& builder,
-                 std::span<const std::shared_ptr<CachedStatement>> statements);
+                 std::span<const std::shared_ptr<CachedStatement>> statements,
+                 bool serves_deferred_statements);
 
   // Whether the statement takes its sequence values from the offer, and so must not take any in the session.
   // That holds for all statements from some index on, so the values ascend in the order of the statements.
@@ -20,9 +23,11 @@ class CallSubmission {
   // For a statement whose arguments are precomputed.
   void add_call(size_t statement_index, ByteSpan argument_keys, ProgramPlacement& placement);
   // Returns ProgramHeader::call_request, which is valid until the next call. Throws only 57014.
-  [[nodiscard]] ByteSpan build_request();
-  // Removes the CallReport from `result`. Returns true if another request must follow.
-  [[nodiscard]] bool handle_result(CommitResult& result);
+  // `repeats_values` says that a statement which is not precomputed has recorded values.
+  [[nodiscard]] ByteSpan build_request(bool repeats_values);
+  // Removes the CallReport from `result`. Returns true if another request must follow. `has_read_scn` is for
+  // ResultMode::kDigests.
+  [[nodiscard]] bool handle_result(CommitResult& result, bool has_read_scn);
 
  private:
   static constexpr uint32_t kNoStatement = CallRequest::kNoStatement;
@@ -32,11 +37,15 @@ class CallSubmission {
   [[nodiscard]] std::span<const std::shared_ptr<CachedStatement>> get_offer_statements() const {
     return statements_.subspan(std::min<size_t>(first_offer_index_, statements_.size()));
   }
-  [[nodiscard]] bool handle_shortage(ByteSpan output);
+  [[nodiscard]] bool handle_shortage(ByteSpan output, bool has_read_scn);
+  [[nodiscard]] bool supplement_values(uint32_t statement_index, const MissingSequence& missing);
+  void correct_current_values(std::span<const PartialSequenceUse> partial_uses);
 
+  SequenceLender& lender_;
   const ProgramBuilder& builder_;
   std::span<const std::shared_ptr<CachedStatement>> statements_;
   SequenceOffer offer_;
+  bool serves_deferred_statements_;
   uint32_t first_offer_index_ = kNoStatement;
   bool has_failed_reservation_ = false;
   bool has_call_ = false;  // These four describe the current request.

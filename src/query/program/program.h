@@ -40,7 +40,7 @@ enum class ProgramKind : uint8_t {
   kRelocateValues,    // From RelocationArguments to the number of changed rows.
   kEraseCounters,     // From a list of UsageKey to nothing.
   kChangeStep,        // From ChangeStepArguments to sql::ChangeStatus.
-  kReserveSequence,   // From SequenceArguments to sql::SequenceRange.
+  kReserveSequence,   // From SequenceArguments to sql::SequenceReservation.
   kFreeSpareExtents,  // From a StreamIndex to nothing.
 };
 
@@ -137,6 +137,10 @@ struct StatementOptions {
   std::optional<sql::RoleId> assumed_role_id;  // From SET ROLE.
   ByteSpan lock_decisions;                     // See sql::LockDecisions.
   ByteSpan constraint_modes;                   // See sql::ExecutionContext.
+  uint32_t transaction_index = 0;              // In a group of transactions.
+  bool reads_current_value = false;            // The session has answered a call of currval or lastval.
+  // It stands for SET CONSTRAINTS, and `digest` is from make_key_check_digest.
+  bool verifies_deferred_keys = false;
 
   friend bool operator==(const StatementOptions&, const StatementOptions&) = default;
 };
@@ -250,7 +254,7 @@ struct StatementFailure {
 // A sequence of which a statement needs more values than its program has.
 struct MissingSequence {
   uint64_t id = 0;
-  Bytes definition;  // An encoded sql::SequenceDefinition.
+  Bytes definition;  // An encoded sql::NamedSequence.
   bool is_long_run = false;
 };
 
@@ -293,6 +297,11 @@ void append_statement_result(const StatementResult& result, Bytes& output);
 
 // The digest of a kVerifyError statement. `row_digest` is that of its rows, or empty without rows.
 [[nodiscard]] Bytes make_error_digest(ByteSpan row_digest, const sql::SqlError& error);
+
+// Of the outcome of the deferred checks that SET CONSTRAINTS has run.
+[[nodiscard]] inline Bytes make_key_check_digest(const std::optional<sql::SqlError>& error) {
+  return error ? make_error_digest({}, *error) : "passed";
+}
 
 [[nodiscard]] inline bool has_output(const CommitResult& result) {
   return result.outcome == CommitOutcome::kCommitted || result.outcome == CommitOutcome::kRolledBack;

@@ -28,19 +28,31 @@ Bytes encode_definition(const LoggedStatement& logged) {
 ProgramStatement make_program_statement(const LoggedStatement& logged) {
   const bool may_return_rows = logged.plan == nullptr || logged.plan->returns_rows;
   const bool locks_rows = logged.statement->locks_rows && logged.action == StatementAction::kReport;
-  return {
-      .action = logged.action,
-      .reserves_rows = logged.reserves_rows,
-      .locks_rows = locks_rows,
-      .needs_description = logged.plan == nullptr,
-      .block = logged.parameters,
-      .options = {may_return_rows ? ByteSpan(logged.result_formats) : ByteSpan(), logged.time_zone.name,
-                  logged.time_zone.checksum, logged.row_limit, logged.time_offset, logged.digest,
-                  logged.statement_inputs, logged.rollbacks, logged.random_seed, logged.allows_pending_change,
-                  logged.literal_time_zone ? ByteSpan(logged.literal_time_zone->name) : ByteSpan(),
-                  logged.literal_time_zone ? logged.literal_time_zone->checksum : 0,
-                  locks_rows ? logged.savepoint_number : 0, get_sequence_bytes(logged.sequence_values),
-                  logged.assumed_role_id, logged.lock_decisions, logged.get_constraint_modes()}};
+  return {.action = logged.action,
+          .reserves_rows = logged.reserves_rows,
+          .locks_rows = locks_rows,
+          .needs_description = logged.plan == nullptr,
+          .block = logged.parameters,
+          .options = {may_return_rows ? ByteSpan(logged.result_formats) : ByteSpan(),
+                      logged.time_zone.name,
+                      logged.time_zone.checksum,
+                      logged.row_limit,
+                      logged.time_offset,
+                      logged.digest,
+                      logged.statement_inputs,
+                      logged.rollbacks,
+                      logged.random_seed,
+                      logged.allows_pending_change,
+                      logged.literal_time_zone ? ByteSpan(logged.literal_time_zone->name) : ByteSpan(),
+                      logged.literal_time_zone ? logged.literal_time_zone->checksum : 0,
+                      locks_rows ? logged.savepoint_number : 0,
+                      get_sequence_bytes(logged.sequence_values),
+                      logged.assumed_role_id,
+                      logged.lock_decisions,
+                      logged.get_constraint_modes(),
+                      logged.transaction_index,
+                      logged.reads_current_value(),
+                      logged.verifies_deferred_keys}};
 }
 
 void ProgramBuilder::reserve_parameters(absl::FunctionRef<void()> yield) {

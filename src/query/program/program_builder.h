@@ -13,6 +13,11 @@ struct LoggedStatement {
   [[nodiscard]] ByteSpan get_constraint_modes() const {
     return constraint_modes ? ByteSpan(*constraint_modes) : ByteSpan();
   }
+  // Whether it has a result that no execution has produced yet.
+  [[nodiscard]] bool is_deferred() const { return action == StatementAction::kReport && !is_result_replaced; }
+  [[nodiscard]] bool reads_current_value() const {
+    return std::ranges::any_of(sequence_values, is_current_value);
+  }
   [[nodiscard]] std::optional<sql::TimeZone> find_literal_time_zone() const {
     return literal_time_zone ? std::optional(literal_time_zone->zone) : std::nullopt;
   }
@@ -40,6 +45,9 @@ struct LoggedStatement {
   std::shared_ptr<const Bytes> constraint_modes;  // See TransactionState.
   sql::PlanPointer call_plan;  // Without `plan`, a recent one with has_call_arguments to precompute with.
   Bytes lock_decisions;
+  uint32_t transaction_index = 0;
+  bool verifies_deferred_keys = false;
+  bool is_result_replaced = false;  // It has run on a snapshot, and has become kReport again.
 };
 
 // A loop over the statements of a transaction checks for an interrupt after this many.

@@ -4,9 +4,9 @@
 
 #include "common/base/reused_buffer.h"
 #include "query/program/backend_messages.h"
+#include "query/program/recorded_sequences.h"
 #include "query/program/result_digest.h"
 #include "query/program/statement_error.h"
-#include "query/program/statement_sequences.h"
 #include "query/sql/executor/deferred_check.h"
 #include "query/sql/functions/session_description.h"
 #include "query/tree/restructuring.h"
@@ -54,6 +54,41 @@ class StatementPages {
   std::unique_ptr<SavepointPages> overlay_;
 };
 
+// The deferred checks at the start of each open rolled-back range. Only a program that verifies SET
+// CONSTRAINTS collects checks inside such a range.
+class SavedDeferredChecks {
+ public:
+  explicit SavedDeferredChecks(const DecodedProgram& program) : program_(program) {}
+
+  [[nodiscard]] bool has_open_range() const { return !levels_.empty(); }
+
+  void start_ranges(RollbackMarks marks, const std::vector<sql::DeferredCheck>& checks) {
+    if (marks.start_count == 0) return;
+    if (!is_needed_) is_needed_ = has_verification();
+    if (*is_needed_) levels_.insert(levels_.end(), marks.start_count, checks);
+  }
+
+  void end_ranges(RollbackMarks marks, std::vector<sql::DeferredCheck>& checks) {
+    for (uint32_t count = 0; count < marks.end_count && has_open_range(); ++count) {
+      checks = std::move(levels_.back());
+      levels_.pop_back();
+    }
+  }
+
+ private:
+  [[nodiscard]] bool has_verification() const {
+    ProgramStatement statement;
+    for (ByteSpan statements = program_.statements; take_statement(program_, statements, statement);) {
+      if (statement.options.verifies_deferred_keys) return true;
+    }
+    return false;
+  }
+
+  const DecodedProgram& program_;
+  std::optional<bool> is_needed_;
+  std::vector<std::vector<sql::DeferredCheck>> levels_;
+};
+
 bool is_expected_planning_error(const ProgramStatement& statement, const sql::SqlError& error) {
   return statement.action == StatementAction::kVerifyError && statement.needs_description &&
          make_error_digest({}, error) == statement.options.digest;
@@ -70,42 +105,6 @@ ProgramStatus classify_failure(const ProgramStatement& statement, ProgramStatus 
              ? ProgramStatus::kAborted
              : status;
 }
-
-// Repeats the values that the session has taken for a statement. A writer takes none itself.
-class RecordedSequences final : public sql::SequenceSource {
- public:
-  explicit RecordedSequences(ByteSpan encoded_values) : encoded_values_(encoded_values) {}
-
-  int64_t take_next_value(uint64_t sequence_id, ByteSpan sequence) override {
-    return get_replay().take_next_value(sequence_id, sequence);
-  }
-  std::optional<int64_t> find_current_value(uint64_t sequence_id) override {
-    return get_replay().find_current_value(sequence_id);
-  }
-
- private:
-  struct Replay final : sql::SequenceSource {
-    explicit Replay(ByteSpan bytes) : values(decode_sequence_values(bytes)) {}
-
-    int64_t take_next_value(uint64_t /*sequence_id*/, ByteSpan /*sequence*/) override {
-      throw StatementStopped{ProgramStatus::kNeedsSession};
-    }
-    std::optional<int64_t> find_current_value(uint64_t /*sequence_id*/) override {
-      throw StatementStopped{ProgramStatus::kNeedsSession};
-    }
-
-    SequenceValues values;
-    StatementSequences sequences{values, this};
-  };
-
-  StatementSequences& get_replay() {
-    if (replay_ == nullptr) replay_ = std::make_unique<Replay>(encoded_values_);
-    return replay_->sequences;
-  }
-
-  ByteSpan encoded_values_;
-  std::unique_ptr<Replay> replay_;
-};
 
 // Collects the result of one statement, and repeats the answers that its session gave.
 class ResultCollector final : public sql::RowSink, public sql::SessionFunctions {
@@ -305,6 +304,9 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
                                 .placement_stamps = &registry_.placement_stamps};
   if (header.lock_request.kind == ProgramKind::kLockingRead) context.temporary_values = &temporary_values_;
   std::vector<sql::DeferredCheck> deferred_checks;
+  const bool checks_keys = header.lock_request.kind == ProgramKind::kCommit && options.checks_deferred_keys;
+  SavedDeferredChecks saved_checks(program);
+  uint32_t transaction_index = 0;
   ByteSpan last_write_modes;
   if (!located_rows.empty()) located_rows = take_index_addresses(located_rows, header.statement_count);
   ByteSpan statements = program.statements;
@@ -323,15 +325,14 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
     outcome.status = ProgramStatus::kMalformed;
     if (!take_statement(program, statements, statement) || !pages.start_ranges(statement.options.rollbacks))
       break;
-    // Each transaction of a group has its own time.
-    const WallTime transaction_time = header.transaction_time + statement.options.time_offset;
-    if (transaction_time != context.transaction_time &&
+    if (statement.options.transaction_index != transaction_index &&
         !run_deferred_checks(deferred_checks, run, context, outcome))
       return outcome;
-    context.transaction_time = transaction_time;
-    const bool commits = header.lock_request.kind == ProgramKind::kCommit && options.checks_deferred_keys &&
-                         !pages.is_rolled_back();
-    context.deferred_checks = commits ? &deferred_checks : nullptr;
+    transaction_index = statement.options.transaction_index;
+    context.transaction_time = header.transaction_time + statement.options.time_offset;
+    if (checks_keys) saved_checks.start_ranges(statement.options.rollbacks, deferred_checks);
+    const bool commits = checks_keys && !pages.is_rolled_back();
+    context.deferred_checks = commits || saved_checks.has_open_range() ? &deferred_checks : nullptr;
     context.time_zone = select_time_zone(statement.options);
     context.role_id = statement.options.assumed_role_id.value_or(header.user.role_id);
     context.constraint_modes = statement.options.constraint_modes;
@@ -344,6 +345,10 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
           registry_.get_plan(statement, *catalog_version_id, pages.wrap_run(run));
       outcome.status = plan ? ProgramStatus::kStatementFailed : plan.error();
       if (!plan) return;
+      if (checks_keys && statement.options.verifies_deferred_keys) {
+        outcome.status = verify_deferred_checks(statement, deferred_checks, pages.wrap_run(run), context);
+        return;
+      }
       // SET CONSTRAINTS has checked the keys that it made immediate only on a snapshot.
       if (commits && (*plan)->kind != sql::StatementKind::kSelect &&
           std::exchange(last_write_modes, context.constraint_modes) != context.constraint_modes &&
@@ -371,6 +376,7 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
     }
     if (statement.options.rollbacks.end_count > 0) {
       pages.end_ranges(statement.options.rollbacks);
+      saved_checks.end_ranges(statement.options.rollbacks, deferred_checks);
       catalog_version_id = read_catalog_version_id(pages.wrap_run(run));
     }
   }
@@ -393,6 +399,16 @@ bool ProgramRunner::run_deferred_checks(std::vector<sql::DeferredCheck>& checks,
   outcome.status = ProgramStatus::kAborted;
   outcome.error = std::move(error);
   return false;
+}
+
+ProgramStatus ProgramRunner::verify_deferred_checks(const ProgramStatement& statement,
+                                                    std::vector<sql::DeferredCheck> checks,
+                                                    const RunContext& run, sql::ExecutionContext& context) {
+  Outcome outcome;
+  run_deferred_checks(checks, run, context, outcome, true);
+  context.deferred_checks = nullptr;
+  return make_key_check_digest(outcome.error) == statement.options.digest ? ProgramStatus::kCompleted
+                                                                          : ProgramStatus::kConflict;
 }
 
 // A plan that is made after a missing page is not cached, and an instance that forwards all its programs
@@ -453,6 +469,12 @@ ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const s
       (!plan.has_call_arguments || statement.definition_stamp != plan.definition_stamp))
     return ProgramStatus::kNeedsSession;
   if (plan.uses_session_functions && options.statement_inputs.empty()) return ProgramStatus::kNeedsSession;
+  // The session's answer may be a value that this run has not taken.
+  if (options.reads_current_value && call_server_.has_partial_use()) return ProgramStatus::kNeedsSession;
+  // The session has treated the call as one that only writes rows. A snapshot renews its plan.
+  if (plan.call_effect == sql::CallEffect::kChangesSchema && plan.kind < sql::StatementKind::kCreateTable &&
+      statement.action == StatementAction::kReport)
+    return ProgramStatus::kNeedsSession;
   run.control.count_work(1);
   messages_.clear();
   if (statement.needs_description && plan.returns_rows) {
@@ -466,9 +488,10 @@ ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const s
                             temporary_values_, options_);
   context.session = &collector;
   lock_decisions_.start_run(options.lock_decisions);
-  RecordedSequences sequences(options.sequence_values);
-  context.sequences = &sequences;
-  if (options.sequence_values.empty()) context.sequences = &call_server_;
+  std::optional<RecordedSequences> sequences;
+  context.sequences = &call_server_;
+  if (!options.sequence_values.empty())
+    context.sequences = &sequences.emplace(options.sequence_values, call_server_);
   context.random = options.random_seed == sql::RandomBlock{}
                        ? nullptr
                        : &(random_ = sql::RandomSource(options.random_seed));
@@ -502,6 +525,7 @@ ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const s
     return ProgramStatus::kCompleted;
   }
   if (expects_error) return ProgramStatus::kConflict;
+  if (sequences && options.row_limit == 0) sequences->report_unused_values();
   if (options.row_limit != 0) row_count = std::min(row_count, options.row_limit);
   if (statement.action >= StatementAction::kVerify) {
     return collector.finish_digest(row_count) == options.digest ? ProgramStatus::kCompleted

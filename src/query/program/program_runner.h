@@ -60,6 +60,10 @@ class ProgramRunner {
   // Returns false, and sets `outcome`, if one of `checks` fails.
   bool run_deferred_checks(std::vector<sql::DeferredCheck>& checks, const RunContext& run,
                            sql::ExecutionContext& context, Outcome& outcome, bool can_defer = false);
+  // For StatementOptions::verifies_deferred_keys.
+  ProgramStatus verify_deferred_checks(const ProgramStatement& statement,
+                                       std::vector<sql::DeferredCheck> checks, const RunContext& run,
+                                       sql::ExecutionContext& context);
   void plan_statements(const DecodedProgram& program, uint64_t catalog_version_id, const RunContext& run);
   // Fills `rows_` for the first of the remaining statements. Returns false if pages are missing, and running
   // the statements would probably find no others.

@@ -59,6 +59,16 @@ TEST(ProgramRunnerTest, RunsABatchWhoseProgramsSplitEachOthersLeaves) {
   EXPECT_EQ(client.database.run_query("SELECT a FROM t"), expected_rows);
 }
 
+TEST(ProgramRunnerTest, ChecksDeferredKeysBetweenTransactionsWithEqualTimes) {
+  sql::TestDatabase database;
+  database.run_query(
+      "CREATE TABLE t (a int PRIMARY KEY); CREATE TABLE u (a int REFERENCES t INITIALLY DEFERRED)");
+  ProgramBuilder builder(kMebibyte);
+  add_query(database.parser, "INSERT INTO u VALUES (1)", builder);
+  add_query(database.parser, "INSERT INTO t VALUES (1)", builder, {.transaction_index = 1});
+  EXPECT_EQ(run_program(builder.build_program({}, 0, {}), database.pages).status, ProgramStatus::kAborted);
+}
+
 TEST(ProgramRunnerTest, PlansAllStatementsBeforeReadingAnyRow) {
   sql::TestDatabase database;
   database.run_query("CREATE TABLE t (a int PRIMARY KEY, b int); CREATE TABLE u (a int PRIMARY KEY, b int)");

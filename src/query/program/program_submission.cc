@@ -40,14 +40,16 @@ CommitRequest ProgramSubmission::build_request(const LockRequest& lock_request,
     }
     plannable_count_ = std::ranges::find_if(logged_statements, changes_schema) - logged_statements.begin();
     // A schema change could create or restart a sequence.
-    if (lender_ != nullptr && plannable_count_ == statements_.size() &&
+    are_calls_enabled_ &= plannable_count_ == statements_.size();
+    if (sequences_ != nullptr && lock_request.kind == ProgramKind::kCommit &&
         builder_.get_size() <= kMaxPrecomputedSize)
-      calls_.emplace(*lender_, builder_, statements_);
+      calls_.emplace(*sequences_, builder_, statements_, are_calls_enabled_);
   }
   const std::vector<std::string> table_names = plan_statements(check_for_interrupt);
   awaits_catalog_ = !table_names.empty() && !std::exchange(has_requested_catalog_, true);
   if (awaits_catalog_) return {build_service_program(ProgramKind::kReadCatalog, encode_value(table_names))};
 
+  reports_digests_ = lock_request.result_mode == ResultMode::kDigests;
   table_version_ = cache_.get_table_version();
   CommitRequest request;
   request.placement.frees_space = std::ranges::none_of(logged_statements, needs_space) &&
@@ -84,7 +86,10 @@ const sql::Plan* ProgramSubmission::find_plan(size_t index) const {
   const sql::Plan* plan = statements_[index]->plan.get();
   const bool is_executed = builder_.get_statements()[index].action != StatementAction::kDescribe;
   if (index >= plannable_count_ || !is_executed || plan == nullptr) return nullptr;
-  const bool is_call = plan->has_call_arguments && calls_ &&
+  // The offer may replace its values.
+  if (calls_ && calls_->uses_offer(index) && !builder_.get_statements()[index].sequence_values.empty())
+    return nullptr;
+  const bool is_call = plan->has_call_arguments && calls_ && are_calls_enabled_ &&
                        builder_.get_statements()[index].action == StatementAction::kReport;
   return is_call || sql::can_precompute(*plan) ? plan : nullptr;
 }
@@ -103,6 +108,7 @@ void ProgramSubmission::encode_program(const LockRequest& lock_request,
       lock_request.kind == ProgramKind::kCommit && !has_inline_values_ && parameter_size <= kMaxForwardedSize;
   const sql::PrecomputationOutput output{program, has_values ? &values : nullptr, kMaxPrecomputedSize,
                                          &workspace->argument_keys};
+  bool repeats_sequence_values = false;
   for (size_t index = 0; index < statements_.size(); ++index) {
     if (index % kInterruptCheckInterval == kInterruptCheckInterval - 1) check_for_interrupt();
     LoggedStatement& logged = builder_.get_statement(index);
@@ -121,8 +127,7 @@ void ProgramSubmission::encode_program(const LockRequest& lock_request,
       statement.tree = plan->tree;
       statement.definition_stamp = plan->definition_stamp;
       const size_t values_size = values.size();
-      const bool takes_values =
-          logged.action == StatementAction::kReport && !(calls_ && calls_->uses_offer(index));
+      const bool takes_values = logged.is_deferred() && !(calls_ && calls_->uses_offer(index));
       StatementSequences sequences(logged.sequence_values, takes_values ? sequences_ : nullptr);
       workspace->argument_keys.clear();
       statement.block_kind =
@@ -142,6 +147,7 @@ void ProgramSubmission::encode_program(const LockRequest& lock_request,
       statement.options.sequence_values = statement.block_kind == sql::BlockKind::kParameters
                                               ? get_sequence_bytes(logged.sequence_values)
                                               : ByteSpan();
+      statement.options.reads_current_value = logged.reads_current_value();
       const ByteSpan block = ByteSpan(program).substr(statement.block.offset);
       if (!plan->has_call_arguments) {
         request.placement.add_row(plan->key_tree_stamp,
@@ -152,10 +158,12 @@ void ProgramSubmission::encode_program(const LockRequest& lock_request,
     }
     if (statement.block_kind == sql::BlockKind::kParameters) program.append(parameters);
     statement.block.size = program.size() - statement.block.offset;
+    repeats_sequence_values |= !statement.options.sequence_values.empty();
     append_statement(statement, workspace->statements);
   }
   finish_program({transaction_time_, origin_, static_cast<uint32_t>(statements_.size()), lock_request,
-                  builder_.get_branch(), builder_.get_user(), calls_ ? calls_->build_request() : ByteSpan()},
+                  builder_.get_branch(), builder_.get_user(),
+                  calls_ ? calls_->build_request(repeats_sequence_values) : ByteSpan()},
                  workspace->statements, program);
   if (program.size() > kMaxCopiedProgramSize) {
     request.program = SharedBytes(std::exchange(program, {}));
@@ -170,7 +178,7 @@ void ProgramSubmission::encode_program(const LockRequest& lock_request,
 
 bool ProgramSubmission::handle_result(CommitResult& result) {
   if (awaits_catalog_) return handle_catalog_result(result);
-  if (calls_ && calls_->handle_result(result)) return true;
+  if (calls_ && calls_->handle_result(result, reports_digests_)) return true;
   if (result.outcome == CommitOutcome::kValuesExpired) return !std::exchange(has_inline_values_, true);
   if (has_status(result, ProgramStatus::kUnknownStatement)) {
     ++cache_.registry_generation;
@@ -178,6 +186,7 @@ bool ProgramSubmission::handle_result(CommitResult& result) {
   }
   if (has_status(result, ProgramStatus::kOutdatedPlan)) {
     cache_.discard_plans(statements_, table_version_);
+    return_sequence_values();
     has_requested_catalog_ = false;
     if (++outdated_plan_count_ == kMaxOutdatedPlanCount) plannable_count_ = 0;
     return outdated_plan_count_ <= kMaxOutdatedPlanCount;
@@ -187,6 +196,15 @@ bool ProgramSubmission::handle_result(CommitResult& result) {
     if (cached->id != StatementId{}) cached->registry_generation = cache_.registry_generation;
   }
   return false;
+}
+
+void ProgramSubmission::return_sequence_values() {
+  if (sequences_ == nullptr) return;
+  for (size_t index = 0; index < statements_.size(); ++index) {
+    if (LoggedStatement& logged = builder_.get_statement(index); logged.is_deferred())
+      logged.sequence_values.clear();
+  }
+  sequences_->return_values(sequence_position_);
 }
 
 bool ProgramSubmission::handle_catalog_result(CommitResult& result) {

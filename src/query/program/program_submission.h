@@ -19,16 +19,17 @@ class ProgramSubmission {
   static constexpr size_t kMaxPrecomputedSize = 128 * kMebibyte;
 
   ProgramSubmission(StatementCache& cache, ProgramBuilder& builder, WallTime transaction_time, uint8_t origin,
-                    sql::SequenceSource* sequences = nullptr)
+                    SequenceLender* sequences = nullptr)
       : cache_(cache),
         builder_(builder),
         transaction_time_(transaction_time),
         origin_(origin),
-        sequences_(sequences) {}
+        sequences_(sequences),
+        sequence_position_(sequences != nullptr ? sequences->mark_position() : 0) {}
 
   // For a commit whose reported statements have not run anywhere, and can be repeated on a snapshot after
-  // kNeedsSession. It may then use a CallSubmission. `lender` must outlive it.
-  void enable_calls(SequenceLender& lender) { lender_ = &lender; }
+  // kNeedsSession. They may then take sequence values from an offer.
+  void enable_calls() { are_calls_enabled_ = true; }
 
   // The builder must hold the same statements in each call, and needs restore_parameters before another use.
   // Long work calls `check_for_interrupt`, which may yield, and may throw 57014 or anything but an SqlError.
@@ -44,20 +45,24 @@ class ProgramSubmission {
   [[nodiscard]] const sql::Plan* find_plan(size_t index) const;
   void encode_program(const LockRequest& lock_request, absl::FunctionRef<void()> check_for_interrupt,
                       CommitRequest& request);
+  // Undoes the sequence calls of the deferred statements, which an outdated plan may have made.
+  void return_sequence_values();
   bool handle_catalog_result(CommitResult& result);
 
   StatementCache& cache_;
   ProgramBuilder& builder_;
   WallTime transaction_time_;
   uint8_t origin_;
-  sql::SequenceSource* sequences_;  // For the statements that have not run yet.
+  SequenceLender* sequences_;
+  size_t sequence_position_;
   absl::InlinedVector<std::shared_ptr<CachedStatement>, 6> statements_;
-  SequenceLender* lender_ = nullptr;
+  bool are_calls_enabled_ = false;
   std::optional<CallSubmission> calls_;
   size_t plannable_count_ = 0;  // The statements before the first schema change.
   uint64_t table_version_ = 0;  // That of the cache when the last program was encoded.
   bool has_requested_catalog_ = false;
   bool awaits_catalog_ = false;
+  bool reports_digests_ = false;
   bool repeats_definitions_ = false;
   bool has_inline_values_ = false;
   uint32_t outdated_plan_count_ = 0;

@@ -33,6 +33,9 @@ class RecordingPageAccess final : public PageAccess, public RowObserver {
   [[nodiscard]] sql::RowLockObserver* prepare_lock_observer(const ProgramStatement& statement,
                                                             const sql::Plan& plan) {
     const bool takes_locks = statement.locks_rows && request_.kind == ProgramKind::kLockingRead;
+    if (!takes_locks && request_.kind == ProgramKind::kLockingRead && plan.may_lock_in_routine &&
+        statement.action == StatementAction::kReport)
+      return &request_detector_;
     if (!takes_locks &&
         !(checks_locks_ && (statement.locks_rows || plan.kind != sql::StatementKind::kSelect)))
       return nullptr;
@@ -66,6 +69,7 @@ class RecordingPageAccess final : public PageAccess, public RowObserver {
   const RowLockTable& lock_table_;
   const LockRequest& request_;
   RowLockRecorder lock_recorder_;
+  LockRequestDetector request_detector_;
   bool checks_locks_;
   size_t read_page_count_ = 0;
   std::vector<LockKey> reserved_keys_;

@@ -7,6 +7,23 @@ namespace redoguard {
 
 [[nodiscard]] RowLockTable::Request make_table_request(const LockRequest& request);
 
+// For a write of a locking read that takes no locks itself. If one of its triggers asks for a lock, the
+// statement must take it on a snapshot.
+class LockRequestDetector final : public sql::RowLockObserver {
+ public:
+  void record_row_lock(const sql::Table& /*table*/, ByteSpan /*key*/,
+                       sql::LockStrength /*strength*/) override {}
+  void record_requested_lock(const sql::Table& /*table*/, ByteSpan /*key*/,
+                             sql::LockStrength /*strength*/) override {
+    throw StatementStopped{ProgramStatus::kNeedsSession};
+  }
+  bool try_row_lock(const sql::Table& /*table*/, ByteSpan /*key*/, sql::LockStrength /*strength*/) override {
+    throw StatementStopped{ProgramStatus::kNeedsSession};
+  }
+  void record_unique_key(const sql::Table& /*table*/, const TreeId& /*tree*/, ByteSpan /*key*/,
+                         sql::UniqueKeyAccess /*access*/) override {}
+};
+
 // Collects the locks that one run needs. A locking read claims them, and a commit waits until they are free.
 class RowLockRecorder final : public sql::RowLockObserver {
  public:

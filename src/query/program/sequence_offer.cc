@@ -11,6 +11,7 @@ constexpr double kMaxStatementDemand = 1024;
 constexpr size_t kMaxOfferedValueCount = 8192;  // Per sequence.
 constexpr size_t kMaxDemandCount = 32;          // The sequences of one statement.
 constexpr uint32_t kMaxShortageCount = 32;
+constexpr size_t kMaxRequiredValueCount = size_t{1} << 20;  // For a statement that has run on a snapshot.
 
 constexpr double kDemandGrowthFactor = 4;
 // Under concurrency an unused value becomes a gap, so one large call must not raise the demand for long. With
@@ -67,7 +68,7 @@ void SequenceOffer::settle_values(const CallReport* report) {
     const size_t used_count =
         has_count ? std::min<size_t>(report->used_value_counts[entry_index], entry.values.size()) : 0;
     for (size_t index = 0; index < used_count; ++index)
-      lender_.record_used_value(entry.sequence_id, entry.values[index]);
+      lender_.record_used_value(entry.sequence_id, *entry.definition, entry.values[index]);
     for (size_t index = entry.values.size(); index-- > used_count;) {
       lender_.return_unused_value(entry.sequence_id, *entry.definition,
                                   {entry.values[index], index < entry.rewound_count});
@@ -112,6 +113,12 @@ bool SequenceOffer::handle_shortage(const MissingSequence& missing, SequenceDema
   // Repeating a long run for each step would cost more than the snapshot.
   return !missing.is_long_run && entry.required_count <= kMaxOfferedValueCount &&
          ++shortage_count_ <= kMaxShortageCount;
+}
+
+bool SequenceOffer::require_values(const MissingSequence& missing, size_t min_count) {
+  Entry& entry = get_entry(missing.id, std::make_shared<const Bytes>(missing.definition));
+  entry.required_count = std::max(min_count, static_cast<size_t>(kDemandGrowthFactor) * entry.offered_count);
+  return entry.required_count <= kMaxRequiredValueCount && ++shortage_count_ <= kMaxShortageCount;
 }
 
 }  // namespace redoguard

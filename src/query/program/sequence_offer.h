@@ -12,18 +12,24 @@ struct BorrowedValue {
   bool is_from_rewind = false;  // An undone statement of the same round has used it.
 };
 
-// Lends the sequence values of a session. `sequence` is an encoded sql::SequenceDefinition.
-class SequenceLender {
+// Lends the sequence values of a session. `sequence` is an encoded sql::NamedSequence.
+class SequenceLender : public sql::SequenceSource {
  public:
-  virtual ~SequenceLender() = default;
   // Unless `is_required`, it returns nullopt instead of reserving values of a sequence that is rarely used.
   // May wait, and throws sql::SqlError.
   virtual std::optional<BorrowedValue> borrow_value(uint64_t sequence_id, ByteSpan sequence,
                                                     bool is_required) = 0;
   // As if nextval had returned `value`.
-  virtual void record_used_value(uint64_t sequence_id, int64_t value) = 0;
+  virtual void record_used_value(uint64_t sequence_id, ByteSpan sequence, int64_t value) = 0;
   // Called in the reverse order of borrow_value.
   virtual void return_unused_value(uint64_t sequence_id, ByteSpan sequence, BorrowedValue value) = 0;
+  // The commit has not used the last value that its transaction took. `value` is the last one that it has
+  // used.
+  virtual void correct_current_value(uint64_t sequence_id, std::optional<int64_t> value) = 0;
+  [[nodiscard]] virtual size_t mark_position() = 0;
+  // Undoes the calls since mark_position gave `position`. Nothing that contains their values may have been
+  // sent or committed.
+  virtual void return_values(size_t position) = 0;
 };
 
 // How many values of one sequence a statement will probably take on the writer.
@@ -51,6 +57,9 @@ class SequenceOffer {
   void update_demands(SequenceDemands& demands) const;
   // The statement with `demands` has stopped in the last request. Returns whether to send another.
   [[nodiscard]] bool handle_shortage(const MissingSequence& missing, SequenceDemands& demands);
+  // The same for a statement that cannot move to a snapshot, because it has already run there. The next
+  // request has at least `min_count` values.
+  [[nodiscard]] bool require_values(const MissingSequence& missing, size_t min_count);
 
  private:
   struct Entry {

@@ -47,8 +47,8 @@ Bytes compute_result(const DecodedProgram& program, const RunContext& run) {
     const auto arguments = decode_arguments<SequenceArguments>(program);
     TreeStore store(run);
     return encode_value(
-        sql::reserve_sequence_values(store, sql::decode_record<sql::SequenceDefinition>(arguments.sequence),
-                                     arguments.max_count, arguments.branch));
+        sql::reserve_current_values(store, sql::decode_record<sql::NamedSequence>(arguments.sequence),
+                                    arguments.may_be_uncommitted, arguments.max_count, arguments.branch));
   }
   if (program.header.lock_request.kind == ProgramKind::kEraseCounters) {
     for (const UsageKey& key : decode_arguments<std::vector<UsageKey>>(program))

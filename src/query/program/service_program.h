@@ -30,9 +30,10 @@ struct ChangeStepArguments {
   ByteSpan entries;
 };
 
-// See sql::reserve_sequence_values.
+// See sql::reserve_current_values.
 struct SequenceArguments {
-  ByteSpan sequence;  // From sql::encode_record.
+  ByteSpan sequence;  // An encoded sql::NamedSequence.
+  bool may_be_uncommitted = false;
   uint64_t max_count = 1;
   HistoryBranch branch;
 };

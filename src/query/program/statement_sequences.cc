@@ -13,6 +13,19 @@ SequenceValues decode_sequence_values(ByteSpan bytes) {
   return values;
 }
 
+uint64_t count_taken_values(const SequenceValues& values, uint64_t sequence_id) {
+  uint64_t count = 0;
+  for (const sql::SequenceRange& range : values) count += range.sequence_id == sequence_id ? range.count : 0;
+  return count;
+}
+
+int64_t get_taken_value(const SequenceValues& values, uint64_t sequence_id, uint64_t index) {
+  auto range = values.begin();
+  for (; range->sequence_id != sequence_id || index >= range->count; ++range)
+    index -= range->sequence_id == sequence_id ? range->count : 0;
+  return range->get_value(index);
+}
+
 template <typename Supply>
 sql::SequenceRange StatementSequences::take_answer(uint64_t key, const Supply& supply_answer) {
   // Concurrent sessions can divide the values of a statement into many ranges.
@@ -37,9 +50,10 @@ sql::SequenceRange StatementSequences::take_answer(uint64_t key, const Supply& s
         values_.push_back(answer);
       }
     }
-    if (index != cursor->range_index) *cursor = {key, index};
+    if (index != cursor->range_index) *cursor = {key, index, 0, cursor->total_count};
   }
   ++answer_count_;
+  ++cursor->total_count;
   sql::SequenceRange answer = values_[cursor->range_index];
   answer.first_value = answer.get_value(cursor->used_count++);
   return answer;
@@ -51,17 +65,24 @@ StatementSequences::StatementSequences(SequenceValues& values, sql::SequenceSour
 }
 
 int64_t StatementSequences::take_next_value(uint64_t sequence_id, ByteSpan sequence) {
-  return take_answer(sequence_id,
-                     [&] {
-                       return sql::SequenceRange{sequence_id,
-                                                 supplier_->take_next_value(sequence_id, sequence), 0, 1};
-                     })
-      .first_value;
+  const auto supply_answer = [&] {
+    return sql::SequenceRange{sequence_id, supplier_->take_next_value(sequence_id, sequence), 0, 1};
+  };
+  return last_value_.emplace(take_answer(sequence_id, supply_answer).first_value);
 }
 
-// The identifier of a sequence is odd. The even keys stand for a current value, and for its presence.
+uint64_t StatementSequences::get_taken_count(uint64_t sequence_id) const {
+  const auto* cursor = std::ranges::find(cursors_, sequence_id, &Cursor::key);
+  return cursor == cursors_.end() ? 0 : cursor->total_count;
+}
+
 std::optional<int64_t> StatementSequences::find_current_value(uint64_t sequence_id) {
-  constexpr uint64_t kPresenceKey = 2;
+  if (sequence_id == 0 && last_value_) return last_value_;
+  if (const auto* cursor = std::ranges::find(cursors_, sequence_id, &Cursor::key);
+      sequence_id != 0 && cursor != cursors_.end() && cursor->total_count > 0)
+    return values_[cursor->range_index].get_value(cursor->used_count - 1);
+  const uint64_t value_key = sequence_id & ~uint64_t{1};
+  const uint64_t presence_key = value_key ^ 2;
   const auto take_number = [&](uint64_t key, auto convert_value) {
     return take_answer(key,
                        [&] {
@@ -70,10 +91,9 @@ std::optional<int64_t> StatementSequences::find_current_value(uint64_t sequence_
                        })
         .first_value;
   };
-  if (take_number(kPresenceKey, [](std::optional<int64_t> value) { return value ? 1 : 0; }) == 0)
+  if (take_number(presence_key, [](std::optional<int64_t> value) { return value ? 1 : 0; }) == 0)
     return std::nullopt;
-  return take_number(sequence_id & ~uint64_t{1},
-                     [](std::optional<int64_t> value) { return value.value_or(0); });
+  return take_number(value_key, [](std::optional<int64_t> value) { return value.value_or(0); });
 }
 
 }  // namespace redoguard

@@ -17,6 +17,7 @@ std::optional<CallReport> take_call_report(Bytes& output) {
 
 void CallServer::start_run(ByteSpan encoded_request) {
   missing_sequence_.reset();
+  report_.partial_uses.clear();
   if (!std::exchange(has_request_, !encoded_request.empty()) && !has_request_) return;
   request_ =
       has_request_ ? decode_value<CallRequest>(encoded_request).value_or(CallRequest()) : CallRequest();
@@ -26,6 +27,7 @@ void CallServer::start_run(ByteSpan encoded_request) {
 }
 
 const RunContext& CallServer::start_statement(uint32_t statement_index, const RunContext& run) {
+  statement_index_ = statement_index;
   may_use_values_ = statement_index >= request_.first_statement_index;
   run_control_ = &run.control;
   // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): `run` outlives the statement.
@@ -40,6 +42,15 @@ void CallServer::append_report(Bytes& output) const {
   const size_t offset = output.size();
   Encoder(output).write_value(report_);
   Encoder(output).write_value(static_cast<uint32_t>(output.size() - offset));
+}
+
+bool CallServer::has_used_value(uint64_t sequence_id) const {
+  for (size_t index = 0; index < request_.sequences.size(); ++index) {
+    if ((sequence_id == 0 || sequence_id == request_.sequences[index].id) &&
+        report_.used_value_counts[index] > 0)
+      return true;
+  }
+  return false;
 }
 
 int64_t CallServer::take_next_value(uint64_t sequence_id, ByteSpan sequence) {

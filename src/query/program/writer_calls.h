@@ -11,7 +11,7 @@ namespace redoguard {
 // Unused values of one sequence, in the order in which a run takes them.
 struct OfferedSequence {
   uint64_t id = 0;
-  ByteSpan definition;  // The encoded sql::SequenceDefinition for which they were reserved.
+  ByteSpan definition;  // The encoded sql::NamedSequence for which they were reserved.
   ByteSpan values;      // An array of int64_t.
 };
 
@@ -29,11 +29,19 @@ struct TracedRow {
   Bytes key;
 };
 
+// A statement has used fewer values of a sequence than it took on its snapshot.
+struct PartialSequenceUse {
+  uint32_t statement_index = 0;
+  uint64_t sequence_id = 0;
+  uint64_t used_count = 0;
+};
+
 // It ends the output of a program with a CallRequest, and is followed by its 32-bit size.
 struct CallReport {
   std::vector<uint32_t> used_value_counts;  // Per CallRequest::sequences.
   uint32_t last_sequence_index = 0;         // Of the last value that was used, if any.
   std::vector<TracedRow> rows;              // The first row of each of the first trees.
+  std::vector<PartialSequenceUse> partial_uses;
 };
 
 // Removes the report from the end of `output`. nullopt if it has none.
@@ -54,6 +62,13 @@ class CallServer final : public sql::SequenceSource, RowObserver {
   [[nodiscard]] const std::optional<MissingSequence>& get_missing_sequence() const {
     return missing_sequence_;
   }
+  // Whether the run has used an offered value of that sequence, or with 0 of any.
+  [[nodiscard]] bool has_used_value(uint64_t sequence_id) const;
+  // For the current statement.
+  void record_partial_use(uint64_t sequence_id, uint64_t used_count) {
+    report_.partial_uses.push_back({statement_index_, sequence_id, used_count});
+  }
+  [[nodiscard]] bool has_partial_use() const { return !report_.partial_uses.empty(); }
 
   int64_t take_next_value(uint64_t sequence_id, ByteSpan sequence) override;
   std::optional<int64_t> find_current_value(uint64_t sequence_id) override;
@@ -67,7 +82,8 @@ class CallServer final : public sql::SequenceSource, RowObserver {
 
   const sql::PlacementStamps& placement_stamps_;
   bool has_request_ = false;
-  bool may_use_values_ = false;  // Of the current statement.
+  uint32_t statement_index_ = 0;  // These two are of the current statement.
+  bool may_use_values_ = false;
   const RunControl* run_control_ = nullptr;
   CallRequest request_;
   CallReport report_;

@@ -141,7 +141,7 @@ CommitResult ProgramSubmitter::submit_commit(ProgramBuilder& builder, WallTime t
   request.result_mode = result_mode;
   ProgramSubmission submission(context_.environment.statement_cache, builder, transaction_time,
                                context_.environment.settings.origin, &context_.sequences);
-  if (enables_calls) submission.enable_calls(context_.sequences);
+  if (enables_calls) submission.enable_calls();
   BusyPoller::record_commit_activity();
   const auto build_request = [&](const LockRequest& current_request) {
     return submission.build_request(current_request, [this] { context_.yield_to_other_sessions(); });

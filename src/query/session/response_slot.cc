@@ -94,6 +94,7 @@ std::vector<ResponseSlot> reopen_gaps(std::span<const ReplaceableResult> results
     } else if (logged.row_limit != 0) {
       logged.row_limit += result.gap.row_limit;
     }
+    logged.is_result_replaced = true;
     logged.digest.clear();
     logged.lock_decisions.clear();
   }

@@ -26,12 +26,13 @@ CommitResult make_role_change_result() {
 
 }  // namespace
 
-std::optional<int64_t> SequenceAllocator::take_value(uint64_t sequence_id, ByteSpan sequence,
-                                                     uint64_t generation) {
+std::optional<SequenceAllocator::TakenValue> SequenceAllocator::take_value(uint64_t sequence_id,
+                                                                           ByteSpan sequence,
+                                                                           uint64_t generation) {
   const std::lock_guard lock(mutex_);
   const auto found = blocks_.find(sequence_id);
   if (found == blocks_.end() || !found->second.has_values(sequence, generation)) return std::nullopt;
-  return found->second.values.take_value();
+  return TakenValue{found->second.values.take_value(), found->second.sequence_hash};
 }
 
 void SequenceAllocator::return_value(uint64_t sequence_id, ByteSpan sequence, uint64_t generation,
@@ -40,7 +41,7 @@ void SequenceAllocator::return_value(uint64_t sequence_id, ByteSpan sequence, ui
   const auto found = blocks_.find(sequence_id);
   if (found == blocks_.end()) return;
   Block& block = found->second;
-  if (block.reserved_count == 0 || block.generation != generation || block.sequence != sequence ||
+  if (block.reserved_count == 0 || block.generation != generation || !block.serves_definition(sequence) ||
       sql::SequenceRange{sequence_id, value, block.values.increment}.get_value(1) != block.values.first_value)
     return;
   block.values.first_value = value;
@@ -51,14 +52,15 @@ bool SequenceAllocator::is_busy(uint64_t sequence_id, ByteSpan sequence) {
   constexpr uint64_t kMinBusyValueCount = 16;
   const std::lock_guard lock(mutex_);
   const auto found = blocks_.find(sequence_id);
-  return found != blocks_.end() && found->second.sequence == sequence &&
+  return found != blocks_.end() && found->second.serves_definition(sequence) &&
          (!found->second.waiters.empty() || found->second.reserved_count >= kMinBusyValueCount);
 }
 
 void SequenceAllocator::reserve_values(Engine& engine, uint64_t sequence_id, ByteSpan sequence,
-                                       uint64_t generation, std::function<void(CommitResult)> callback) {
+                                       bool may_be_uncommitted, uint64_t generation,
+                                       std::function<void(CommitResult)> callback) {
   const auto cache_size =
-      static_cast<uint64_t>(sql::decode_record<sql::SequenceDefinition>(sequence).cache_size);
+      static_cast<uint64_t>(sql::decode_record<sql::NamedSequence>(sequence).definition.cache_size);
   const std::optional<HistoryBranch> branch = engine.get_access().branch;
   if (!branch) return callback(make_role_change_result());
   std::unique_lock lock(mutex_);
@@ -74,26 +76,42 @@ void SequenceAllocator::reserve_values(Engine& engine, uint64_t sequence_id, Byt
   const TimePoint now = TimePoint::clock::now();
   const uint64_t count =
       std::max(cache_size, choose_value_count(block.reserved_count, now - block.reservation_time));
-  block = {Bytes(sequence), generation, {}, 0, now, std::move(block.waiters)};
+  block.generation = generation;
+  block.values = {};
+  block.reserved_count = 0;
+  block.reservation_time = now;
+  if (!block.serves_definition(sequence)) block.sequence = block.outdated_sequence = sequence;
   lock.unlock();
-  engine.submit_commit(build_sequence_request({sequence, count, *branch}),
-                       [self = shared_from_this(), &engine, sequence_id, branch](const CommitResult& result) {
-                         // After a promotion, the request may have taken values that lost commits had used.
-                         const bool is_stale = result.outcome == CommitOutcome::kCommitted &&
-                                               engine.get_access().branch != branch;
-                         self->finish_reservation(sequence_id, is_stale ? make_role_change_result() : result);
-                       });
+  engine.submit_commit(
+      build_sequence_request({sequence, may_be_uncommitted, count, *branch}),
+      [self = shared_from_this(), &engine, sequence_id, sequence = Bytes(sequence),
+       branch](const CommitResult& result) {
+        // After a promotion, the request may have taken values that lost commits had used.
+        const bool is_stale =
+            result.outcome == CommitOutcome::kCommitted && engine.get_access().branch != branch;
+        self->finish_reservation(sequence_id, sequence, is_stale ? make_role_change_result() : result);
+      });
 }
 
-void SequenceAllocator::finish_reservation(uint64_t sequence_id, const CommitResult& result) {
+void SequenceAllocator::finish_reservation(uint64_t sequence_id, ByteSpan requested_sequence,
+                                           const CommitResult& result) {
   std::unique_lock lock(mutex_);
   Block& block = blocks_[sequence_id];
-  if (result.outcome == CommitOutcome::kCommitted)
-    block.values = decode_service_output<sql::SequenceRange>(result.output);
+  if (result.outcome == CommitOutcome::kCommitted) {
+    auto reservation = decode_service_output<sql::SequenceReservation>(result.output);
+    if (reservation.sequence != requested_sequence || reservation.sequence != block.sequence)
+      block.outdated_sequence = requested_sequence;
+    block.sequence = std::move(reservation.sequence);
+    block.sequence_hash = std::hash<ByteSpan>()(block.sequence);
+    block.values = reservation.values;
+  }
   block.reserved_count = block.values.count;
   const std::vector<std::function<void(CommitResult)>> waiters = std::exchange(block.waiters, {});
   lock.unlock();
-  for (const std::function<void(CommitResult)>& waiter : waiters) waiter(result);
+  // An error of the definition concerns only the session that has sent it. The others ask again.
+  const bool is_definition_error = has_status(result, ProgramStatus::kAborted);
+  for (size_t index = 0; index < waiters.size(); ++index)
+    waiters[index](index > 0 && is_definition_error ? CommitResult{CommitOutcome::kCommitted} : result);
 }
 
 }  // namespace redoguard

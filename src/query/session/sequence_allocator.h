@@ -13,25 +13,36 @@ namespace redoguard {
 // only after it is protected, so a crash or a lossless failover leaves a gap but no duplicate. Thread-safe.
 class SequenceAllocator : public std::enable_shared_from_this<SequenceAllocator> {
  public:
-  // nullopt if no reserved value remains. `sequence` is an encoded sql::SequenceDefinition.
-  [[nodiscard]] std::optional<int64_t> take_value(uint64_t sequence_id, ByteSpan sequence,
-                                                  uint64_t generation);
+  struct TakenValue {
+    int64_t value = 0;
+    size_t sequence_hash =
+        0;  // Of the definition to which it conforms, which may be newer than the requested one.
+  };
+
+  // nullopt if no reserved value remains. `sequence` is an encoded sql::NamedSequence.
+  [[nodiscard]] std::optional<TakenValue> take_value(uint64_t sequence_id, ByteSpan sequence,
+                                                     uint64_t generation);
   // Undoes the take_value of the unused `value`, unless a later value has been taken. It is then a gap.
   void return_value(uint64_t sequence_id, ByteSpan sequence, uint64_t generation, int64_t value);
   // Whether the values of another reservation would soon be used.
   [[nodiscard]] bool is_busy(uint64_t sequence_id, ByteSpan sequence);
   // Reserves values unless some remain. `callback` gets the result on any thread; other sessions may have
-  // taken the values by then.
-  void reserve_values(Engine& engine, uint64_t sequence_id, ByteSpan sequence, uint64_t generation,
-                      std::function<void(CommitResult)> callback);
+  // taken the values by then. See sql::reserve_current_values for `may_be_uncommitted`.
+  void reserve_values(Engine& engine, uint64_t sequence_id, ByteSpan sequence, bool may_be_uncommitted,
+                      uint64_t generation, std::function<void(CommitResult)> callback);
 
  private:
   struct Block {
+    [[nodiscard]] bool serves_definition(ByteSpan definition) const {
+      return sequence == definition || outdated_sequence == definition;
+    }
     [[nodiscard]] bool has_values(ByteSpan definition, uint64_t session_generation) const {
-      return values.count > 0 && generation == session_generation && sequence == definition;
+      return values.count > 0 && generation == session_generation && serves_definition(definition);
     }
 
     Bytes sequence;           // The definition for which `values` were reserved.
+    Bytes outdated_sequence;  // The last one that the writer has replaced with `sequence`.
+    size_t sequence_hash = 0;
     uint64_t generation = 0;  // See Engine::Access.
     sql::SequenceRange values;
     uint64_t reserved_count = 0;
@@ -39,7 +50,7 @@ class SequenceAllocator : public std::enable_shared_from_this<SequenceAllocator>
     std::vector<std::function<void(CommitResult)>> waiters;  // Not empty during a reservation.
   };
 
-  void finish_reservation(uint64_t sequence_id, const CommitResult& result);
+  void finish_reservation(uint64_t sequence_id, ByteSpan requested_sequence, const CommitResult& result);
 
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, Block> blocks_;

@@ -118,14 +118,14 @@ sql::PlanPointer Session::plan_for_description(const std::shared_ptr<const sql::
   return plan;
 }
 
-// Treating a statement as a write is always safe, so a recent plan suffices to decide that.
+// A recent plan suffices to treat a deferred statement as a write. The writer reports a stronger effect.
 std::shared_ptr<const sql::Statement> Session::apply_call_effect(
     const std::shared_ptr<const sql::Statement>& statement, ByteSpan parameter_types) {
   if (!statement->may_call_function) return statement;
   sql::PlanPointer plan =
       context_.environment.plans.find_recent_plan(statement->text, get_types(parameter_types));
-  const bool is_recent_write =
-      plan != nullptr && plan->call_effect == sql::CallEffect::kWrites && !transaction_.state.is_read_only;
+  const bool is_recent_write = plan != nullptr && plan->call_effect == sql::CallEffect::kWrites &&
+                               !transaction_.state.is_read_only && coordinator_.is_deferring();
   if (!is_recent_write) plan = plan_on_snapshot(statement, parameter_types);
   return context_.environment.parser.apply_call_effect(statement, plan->call_effect);
 }

@@ -112,6 +112,9 @@ class Session {
   uint64_t advance_cursor(Portal& cursor, uint64_t row_count, std::optional<FormatCodes> formats);
   // The commit can then neither replace the results nor repeat the round, which would move a cursor again.
   void send_cursor_output();
+  // Returns false if the round was rewound.
+  [[nodiscard]] bool prepare_cursor_step();
+  void finish_cursor_step(const Portal& cursor);
 
   SessionContext context_;
   TransactionCoordinator coordinator_;

@@ -131,7 +131,18 @@ bool run_set_constraints(const sql::Statement& statement, SessionContext& contex
   if (checks_keys) {
     // Only a replay can run the deferred checks, because a statement on the snapshot does not collect them.
     transaction.state.needs_replay = true;
-    coordinator.prepare_snapshot(true);
+    std::optional<sql::SqlError> error = capture_statement_error([&] { coordinator.prepare_snapshot(true); });
+    // After ROLLBACK TO, nothing else would make the commit depend on the outcome.
+    if (transaction.may_commit_after_error() && (!error || error->code == sqlstate::kForeignKeyViolation)) {
+      transaction.program.add_statement(
+          {.action = StatementAction::kDescribe,
+           .statement = context.environment.parser.parse_prepared_statement("SELECT"),
+           .digest = make_key_check_digest(error),
+           .awaits_fetch = true,
+           .constraint_modes = transaction.state.constraint_modes,
+           .verifies_deferred_keys = true});
+    }
+    if (error) throw std::move(*error);
   }
   if (has_names || checks_keys) transaction.snapshot.confirm_reads();
   return true;

@@ -114,7 +114,7 @@ void Session::declare_cursor(const sql::Statement& statement, const Portal* port
   const sql::SessionCommand& command = statement.command;
   if (!command.is_held && transaction_.state.block != TransactionBlock::kExplicit)
     sql::throw_error(sqlstate::kNoActiveTransaction, "DECLARE CURSOR can only be used in transaction blocks");
-  if (!coordinator_.stop_deferring()) return;
+  if (!prepare_cursor_step()) return;
   check_new_portal(statement.name);
   auto cursor = std::make_shared<Portal>();
   cursor->is_cursor = true;
@@ -135,7 +135,7 @@ void Session::declare_cursor(const sql::Statement& statement, const Portal* port
     cursor->suspended_execution->start_without_fetch();
   }
   append_command_complete(statement.command_tag, context_.output);
-  send_cursor_output();
+  finish_cursor_step(*cursor);
   if (command.is_held) {
     coordinator_.held_cursors.emplace(statement.name, std::move(cursor));
   } else {
@@ -160,6 +160,17 @@ void Session::hold_cursor(Portal& cursor) {
 void Session::send_cursor_output() {
   transaction_.snapshot.confirm_reads();
   context_.flush_output();
+}
+
+// A cursor may send its output, so the round must not have discarded rows either.
+bool Session::prepare_cursor_step() {
+  return coordinator_.stop_deferring_and_hold_output() && coordinator_.stop_deferring();
+}
+
+// A rewind removes any other cursor, together with its transaction.
+void Session::finish_cursor_step(const Portal& cursor) {
+  if (cursor.held_rows) return send_cursor_output();
+  transaction_.snapshot.confirm_reads();
 }
 
 uint64_t Session::advance_cursor(Portal& cursor, uint64_t row_count, std::optional<FormatCodes> formats) {
@@ -198,7 +209,7 @@ uint64_t Session::advance_cursor(Portal& cursor, uint64_t row_count, std::option
 }
 
 void Session::fetch_from_cursor(const sql::Statement& statement, const Portal* portal) {
-  if (!coordinator_.stop_deferring()) return;
+  if (!prepare_cursor_step()) return;
   const std::shared_ptr<Portal> cursor = get_portal(statement.name);
   if (!cursor->is_cursor) sql::throw_unsupported("FETCH from a portal of the extended query protocol");
   if (cursor->has_failed || !(cursor->is_finished || cursor->held_rows || cursor->suspended_execution))
@@ -216,7 +227,7 @@ void Session::fetch_from_cursor(const sql::Statement& statement, const Portal* p
   if (command.selects_last_row) advance_cursor(*cursor, std::exchange(row_count, 1) - 1, std::nullopt);
   row_count = advance_cursor(*cursor, row_count, formats);
   append_command_complete(fmt::format("{} {}", statement.command_tag, row_count), context_.output);
-  send_cursor_output();
+  finish_cursor_step(*cursor);
 }
 
 }  // namespace redoguard

@@ -26,67 +26,85 @@ void check_reservation_result(const CommitResult& result) {
 }  // namespace
 
 int64_t SessionSequences::take_next_value(uint64_t sequence_id, ByteSpan sequence) {
-  const std::optional<int64_t> returned = take_returned_value(sequence_id);
-  const int64_t value = returned ? *returned : allocate_value(sequence_id, sequence);
-  record_used_value(sequence_id, value);
-  return value;
+  const std::optional<TakenValue> returned = take_returned_value(sequence_id, sequence);
+  const TakenValue taken = returned ? *returned : allocate_value(sequence_id, sequence);
+  record_value(sequence_id, taken);
+  return taken.value;
 }
 
 std::optional<BorrowedValue> SessionSequences::borrow_value(uint64_t sequence_id, ByteSpan sequence,
                                                             bool is_required) {
-  if (const std::optional<int64_t> value = take_returned_value(sequence_id))
-    return BorrowedValue{*value, true};
+  if (const std::optional<TakenValue> taken = take_returned_value(sequence_id, sequence))
+    return BorrowedValue{taken->value, true};
   SequenceAllocator& allocator = *context_.environment.sequence_allocator;
   const uint64_t generation = context_.identity.access.generation;
-  if (const std::optional<int64_t> value = allocator.take_value(sequence_id, sequence, generation))
-    return BorrowedValue{*value};
+  if (const std::optional<TakenValue> taken = allocator.take_value(sequence_id, sequence, generation))
+    return BorrowedValue{taken->value};
   if (!is_required && !allocator.is_busy(sequence_id, sequence)) return std::nullopt;
-  return BorrowedValue{allocate_value(sequence_id, sequence)};
+  return BorrowedValue{allocate_value(sequence_id, sequence).value};
 }
 
 void SessionSequences::return_unused_value(uint64_t sequence_id, ByteSpan sequence, BorrowedValue value) {
-  if (value.is_from_rewind) return returned_values_.push_back({sequence_id, value.value, 1, 1});
+  if (value.is_from_rewind)
+    return returned_values_.push_back({{sequence_id, value.value, 1, 1}, std::hash<ByteSpan>()(sequence)});
   context_.environment.sequence_allocator->return_value(sequence_id, sequence,
                                                         context_.identity.access.generation, value.value);
 }
 
-void SessionSequences::record_used_value(uint64_t sequence_id, int64_t value) {
-  record_value(sequence_id, value);
+void SessionSequences::record_used_value(uint64_t sequence_id, ByteSpan sequence, int64_t value) {
+  record_value(sequence_id, {value, std::hash<ByteSpan>()(sequence)});
+}
+
+void SessionSequences::correct_current_value(uint64_t sequence_id, std::optional<int64_t> value) {
+  if (find_current_value(0) == find_current_value(sequence_id)) current_values_[0] = value;
   current_values_[sequence_id] = value;
-  current_values_[0] = value;
 }
 
-std::optional<int64_t> SessionSequences::take_returned_value(uint64_t sequence_id) {
-  const auto returned = std::find_if(
-      returned_values_.rbegin(), returned_values_.rend(),
-      [sequence_id](const sql::SequenceRange& range) { return range.sequence_id == sequence_id; });
+// An outdated plan may have taken a value under a definition that ALTER SEQUENCE has replaced.
+std::optional<SessionSequences::TakenValue> SessionSequences::take_returned_value(uint64_t sequence_id,
+                                                                                  ByteSpan sequence) {
+  if (returned_values_.empty()) return std::nullopt;
+  const size_t sequence_hash = std::hash<ByteSpan>()(sequence);
+  const auto returned =
+      std::find_if(returned_values_.rbegin(), returned_values_.rend(), [&](const TakenRange& range) {
+        return range.values.sequence_id == sequence_id && range.sequence_hash == sequence_hash;
+      });
   if (returned == returned_values_.rend()) return std::nullopt;
-  const int64_t value = returned->take_value();
-  if (returned->count == 0) returned_values_.erase(std::next(returned).base());
-  return value;
+  const int64_t value = returned->values.take_value();
+  if (returned->values.count == 0) returned_values_.erase(std::next(returned).base());
+  return TakenValue{value, sequence_hash};
 }
 
-int64_t SessionSequences::allocate_value(uint64_t sequence_id, ByteSpan sequence) {
+SessionSequences::TakenValue SessionSequences::allocate_value(uint64_t sequence_id, ByteSpan sequence) {
   SequenceAllocator& allocator = *context_.environment.sequence_allocator;
   const uint64_t generation = context_.identity.access.generation;
   while (true) {
-    if (const std::optional<int64_t> value = allocator.take_value(sequence_id, sequence, generation))
-      return *value;
+    if (const std::optional<TakenValue> taken = allocator.take_value(sequence_id, sequence, generation))
+      return *taken;
     check_reservation_result(context_.await_cancellable<CommitResult>([&](auto callback) {
-      allocator.reserve_values(context_.environment.engine, sequence_id, sequence, generation,
-                               std::move(callback));
+      allocator.reserve_values(context_.environment.engine, sequence_id, sequence, has_schema_change(),
+                               generation, std::move(callback));
     }));
   }
 }
 
-void SessionSequences::record_value(uint64_t sequence_id, int64_t value) {
-  const sql::SequenceRange taken{sequence_id, value, 0, 1};
+void SessionSequences::record_value(uint64_t sequence_id, TakenValue value) {
+  extend_history(sequence_id, value);
+  current_values_[sequence_id] = value.value;
+  current_values_[0] = value.value;
+}
+
+void SessionSequences::extend_history(uint64_t sequence_id, TakenValue value) {
+  const sql::SequenceRange taken{sequence_id, value.value, 0, 1};
   for (size_t index = history_.size(); index-- > position_;) {
-    if (history_[index].values.sequence_id != sequence_id) continue;
-    if (history_[index].values.extend_range(taken) || history_.size() >= kMaxTakenRangeCount) return;
+    TakenRange& range = history_[index];
+    if (range.values.sequence_id != sequence_id) continue;
+    if ((range.sequence_hash == value.sequence_hash && range.values.extend_range(taken)) ||
+        history_.size() >= kMaxTakenRangeCount)
+      return;
     break;
   }
-  history_.push_back({taken, find_current_value(sequence_id), find_current_value(0)});
+  history_.push_back({taken, value.sequence_hash, find_current_value(sequence_id), find_current_value(0)});
 }
 
 std::optional<int64_t> SessionSequences::find_current_value(uint64_t sequence_id) {
@@ -99,7 +117,7 @@ void SessionSequences::return_values(size_t position) {
     const TakenRange& taken = history_.back();
     current_values_[taken.values.sequence_id] = taken.previous_value;
     current_values_[0] = taken.previous_last_value;
-    returned_values_.push_back(taken.values);
+    returned_values_.push_back(taken);
   }
   position_ = history_.size();
 }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "query/program/sequence_offer.h"
+#include "query/session/sequence_allocator.h"
 
 namespace redoguard {
 
@@ -11,7 +12,7 @@ class SessionContext;
 // The sequence values of one session. The values of statements that are repeated before the client has seen
 // them are used again, so that neither nextval nor currval shows the repetition. Methods may wait, and throw
 // sql::SqlError.
-class SessionSequences final : public sql::SequenceSource, public SequenceLender {
+class SessionSequences final : public SequenceLender {
  public:
   explicit SessionSequences(SessionContext& context) : context_(context) {}
 
@@ -19,34 +20,39 @@ class SessionSequences final : public sql::SequenceSource, public SequenceLender
   std::optional<int64_t> find_current_value(uint64_t sequence_id) override;
   std::optional<BorrowedValue> borrow_value(uint64_t sequence_id, ByteSpan sequence,
                                             bool is_required) override;
-  void record_used_value(uint64_t sequence_id, int64_t value) override;
+  void record_used_value(uint64_t sequence_id, ByteSpan sequence, int64_t value) override;
   void return_unused_value(uint64_t sequence_id, ByteSpan sequence, BorrowedValue value) override;
+  void correct_current_value(uint64_t sequence_id, std::optional<int64_t> value) override;
+  [[nodiscard]] size_t mark_position() override { return position_ = history_.size(); }
+  void return_values(size_t position) override;
 
-  // The values that were taken before this call can no longer be returned.
+  // The values that were taken before this call can no longer be returned. It is position 0.
   void end_round();
-  [[nodiscard]] size_t mark_position() { return position_ = history_.size(); }
-  // Undoes the calls since mark_position gave `position`, or with 0 since end_round. Nothing that contains
-  // their values may have been sent or committed.
-  void return_values(size_t position = 0);
   // For DISCARD.
   void forget_current_values();
 
+  // Whether the current transaction may have altered a sequence.
+  std::function<bool()> has_schema_change;
+
  private:
+  using TakenValue = SequenceAllocator::TakenValue;
   struct TakenRange {
     sql::SequenceRange values;
+    size_t sequence_hash = 0;                    // See TakenValue.
     std::optional<int64_t> previous_value;       // Of that sequence.
     std::optional<int64_t> previous_last_value;  // Of any.
   };
 
-  std::optional<int64_t> take_returned_value(uint64_t sequence_id);
-  int64_t allocate_value(uint64_t sequence_id, ByteSpan sequence);
-  void record_value(uint64_t sequence_id, int64_t value);
+  std::optional<TakenValue> take_returned_value(uint64_t sequence_id, ByteSpan sequence);
+  TakenValue allocate_value(uint64_t sequence_id, ByteSpan sequence);
+  void record_value(uint64_t sequence_id, TakenValue value);
+  void extend_history(uint64_t sequence_id, TakenValue value);
 
   SessionContext& context_;
   absl::flat_hash_map<uint64_t, std::optional<int64_t>> current_values_;  // The key 0 has lastval().
   std::vector<TakenRange> history_;
-  size_t position_ = 0;                              // The earlier elements of `history_` do not grow.
-  std::vector<sql::SequenceRange> returned_values_;  // The last one is used first.
+  size_t position_ = 0;                      // The earlier elements of `history_` do not grow.
+  std::vector<TakenRange> returned_values_;  // The last one is used first.
 };
 
 }  // namespace redoguard

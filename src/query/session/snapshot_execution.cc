@@ -402,6 +402,7 @@ void SnapshotExecution::check_for_interrupt() {
 }
 
 void SnapshotExecution::report_notice(std::string_view code, std::string_view message) {
+  if (trial_pages_ != nullptr) return;
   // The digest covers the notice even if client_min_messages hides it.
   Bytes notice;
   append_report(Severity::kNotice, sql::SqlError(code, std::string(message)), notice);

@@ -28,10 +28,14 @@ class RowList final : public sql::RowLockObserver {
     Bytes encoded_rows;
   };
 
-  RowList(SessionMemory& memory, const UnavailableRowMap& unavailable_rows)
-      : memory_(memory), unavailable_rows_(unavailable_rows) {}
+  // Without `locks_written_rows`, it lists only the rows of locking clauses.
+  RowList(SessionMemory& memory, const UnavailableRowMap& unavailable_rows, bool locks_written_rows)
+      : memory_(memory), unavailable_rows_(unavailable_rows), locks_written_rows_(locks_written_rows) {}
 
   void record_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override {
+    if (locks_written_rows_) add_row(table, phase_, {key, strength});
+  }
+  void record_requested_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override {
     add_row(table, phase_, {key, strength});
   }
   bool try_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override {
@@ -43,7 +47,7 @@ class RowList final : public sql::RowLockObserver {
   }
   void record_unique_key(const sql::Table& table, const TreeId& tree, ByteSpan key,
                          sql::UniqueKeyAccess access) override {
-    add_row(table, phase_, {key, sql::get_lock_strength(access), tree.stamp});
+    if (locks_written_rows_) add_row(table, phase_, {key, sql::get_lock_strength(access), tree.stamp});
   }
   void add_row(Group& group, const LockRowsArguments::Row& row) {
     Encoder(group.encoded_rows).write_value(row);
@@ -68,6 +72,7 @@ class RowList final : public sql::RowLockObserver {
 
   SessionMemory::Reservation memory_;
   const UnavailableRowMap& unavailable_rows_;
+  bool locks_written_rows_;
   Phase phase_ = Phase::kBeforeTriedRows;
 };
 
@@ -140,7 +145,7 @@ SnapshotLockOutcome lock_snapshot_rows(SessionContext& context, Transaction& tra
                                        ProgramSubmitter& submitter, LoggedStatement& statement) {
   statement.lock_decisions.clear();
   for (UnavailableRowMap unavailable_rows;;) {
-    RowList rows(context.memory, unavailable_rows);
+    RowList rows(context.memory, unavailable_rows, statement.statement->locks_rows);
     Bytes decisions = SnapshotExecution(context, transaction, statement).report_row_locks(rows);
     if (const auto outcome =
             lock_listed_rows(transaction, submitter, statement.savepoint_number, rows, unavailable_rows)) {

@@ -109,6 +109,7 @@ void TransactionCoordinator::defer_statement(LoggedStatement statement) {
   const bool has_result = statement.action == StatementAction::kReport;
   statement.reserves_rows = has_result && lock_owner_.should_reserve_rows(*statement.statement);
   statement.time_offset = transaction.state.start_time - group_.get_start_time(transaction.state.start_time);
+  statement.transaction_index = group_.get_postponed_count();
   has_deferred_schema_change_ |= statement.statement->kind >= sql::StatementKind::kCreateTable;
   // A rewind could not restore a replaced statement of an earlier round.
   if (has_deferred_statement_) program.remove_last_description(statement);
@@ -199,7 +200,7 @@ void TransactionCoordinator::restart_command_batch(Mode next_mode) {
   }
   context_.variables = rewind_point_->variables;
   context_.delivered_signals.restart_command_batch();
-  context_.sequences.return_values();
+  context_.sequences.return_values(0);
   context_.output.resize(rewind_point_->output_size);
   context_.has_discarded_rows = false;
   context_.completed_output_size = context_.output.size();

@@ -27,6 +27,7 @@ class TransactionCoordinator {
   explicit TransactionCoordinator(SessionContext& context)
       : transaction(context), context_(context), lock_owner_(context), submitter_(context, lock_owner_) {
     transaction.wait_for_unique_key = std::bind_front(&TransactionCoordinator::wait_for_unique_key, this);
+    context.sequences.has_schema_change = [this] { return transaction.state.has_schema_change; };
   }
 
   // A step is one message, or one statement of a Query message; `position` identifies it to the caller.

@@ -210,7 +210,10 @@ bool TransactionCoordinator::wait_for_unique_key(const sql::Plan& plan, const sq
 
 void TransactionCoordinator::lock_rows(LoggedStatement& statement) {
   // The commit that follows such a write waits for the locks.
-  if (!statement.statement->locks_rows || !statement.plan->reads_table ||
+  const sql::StatementKind kind = statement.statement->kind;
+  const bool may_lock_in_routine = statement.plan->may_lock_in_routine && statement.statement->is_write &&
+                                   kind < sql::StatementKind::kCopyFrom;
+  if (!(statement.statement->locks_rows || may_lock_in_routine) || !statement.plan->reads_table ||
       (statement.statement->is_write && transaction.state.is_ending))
     return;
   if (statement.plan->random_call_count > 0) transaction.program.assign_random_seed(statement);

@@ -125,6 +125,7 @@ class QueryBinder final : public CatalogBinder {
   std::string search_path_prefix;
   std::deque<StoredFunction> functions;  // Indexed by the `integer` of their calls.
   CallEffect call_effect = CallEffect::kNone;
+  bool has_trigger_with_effect = false;
   bool takes_advisory_locks = false;
   std::deque<Subquery> subqueries;  // Indexed by the `integer` of their expressions.
   std::deque<WithItem> with_items;

@@ -51,7 +51,8 @@ void QueryBinder::bind_with_item(const PgQuery__CommonTableExpr& node, bool is_r
   WithItem& item = with_items.emplace_back(WithItem{
       .name = node.ctename,
       .aliases = get_strings({node.aliascolnames, node.n_aliascolnames}),
-      .requires_materialization = node.ctematerialized == PG_QUERY__CTEMATERIALIZE__CTEMaterializeAlways});
+      .requires_materialization = node.ctematerialized == PG_QUERY__CTEMATERIALIZE__CTEMaterializeAlways ||
+                                  has_locking_clause(*node.ctequery)});
   const bool is_select = node.ctequery->node_case == PG_QUERY__NODE__NODE_SELECT_STMT;
   is_recursive = is_recursive && is_select && names_relation(*node.ctequery->select_stmt, item.name);
   if (is_recursive) visible_items.push_back({.item = &item, .is_complete = false});

@@ -219,8 +219,10 @@ size_t QueryBinder::add_function(std::string name, FunctionRecord record) {
 StoredFunction QueryBinder::compile_trigger(const Trigger& trigger) {
   StoredFunction function = compile_function(
       trigger.function.name, get_trigger_function(*coercer_.objects, trigger.function), search_path_prefix);
+  const CallEffect effect = compute_call_effect(function.routine, *coercer_.objects);
+  has_trigger_with_effect |= effect != CallEffect::kNone;
   // An AFTER trigger runs when no scan is open. A trigger cannot change the schema.
-  if (trigger.is_before && compute_call_effect(function.routine, *coercer_.objects) >= CallEffect::kWrites)
+  if (trigger.is_before && effect >= CallEffect::kWrites)
     call_effect = std::max(call_effect, CallEffect::kWrites);
   return function;
 }

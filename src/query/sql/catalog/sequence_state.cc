@@ -1,6 +1,7 @@
 #include "query/sql/catalog/sequence_state.h"
 
 #include "query/sql/catalog/catalog.h"
+#include "query/sql/catalog/object_store.h"
 #include "query/sql/catalog/sequence_share.h"
 #include "query/sql/types/record_codec.h"
 
@@ -17,6 +18,25 @@ std::optional<SequenceShare> find_next_positions(const SequenceDivision& divisio
     if (share->begin > std::max<__int128_t>(position, 0))
       position += (share->begin - position + step - 1) / step * step;
     if (position < share->end) return SequenceShare{position, share->end};
+  }
+  return std::nullopt;
+}
+
+// The definition that has the state of `sequence`. A restart, a DROP and an uncommitted CREATE have none.
+std::optional<NamedSequence> find_committed_sequence(TreeStore& store, const NamedSequence& sequence) {
+  const uint64_t id = sequence.definition.id;
+  const std::optional<CatalogObject> named =
+      CatalogResolver({}, make_row_reader(store)).find_object(ObjectKind::kSequence, sequence.name);
+  if (named && named->name.kind == ObjectKind::kSequence) {
+    auto definition = decode_record<SequenceDefinition>(named->definition);
+    if (definition.id == id) return NamedSequence{std::move(definition), named->name.name};
+    if (definition.previous_id == id || definition.id == sequence.definition.previous_id) return std::nullopt;
+  }
+  // It may have been renamed.
+  for (const CatalogObject& object : list_objects(store)) {
+    if (object.name.kind != ObjectKind::kSequence) continue;
+    auto definition = decode_record<SequenceDefinition>(object.definition);
+    if (definition.id == id) return NamedSequence{std::move(definition), object.name.name};
   }
   return std::nullopt;
 }
@@ -75,6 +95,27 @@ SequenceRange reserve_sequence_values(TreeStore& store, const SequenceDefinition
   state = {range.get_value(range.count - 1), true, branch, state.origin};
   put_derived_row(store, make_state_key(sequence.id), encode_record(state));
   return range;
+}
+
+SequenceReservation reserve_current_values(TreeStore& store, const NamedSequence& sequence,
+                                           bool may_be_uncommitted, uint64_t max_count,
+                                           const HistoryBranch& branch) {
+  const NamedSequence committed = find_committed_sequence(store, sequence).value_or(sequence);
+  if (!may_be_uncommitted)
+    return {reserve_sequence_values(store, committed.definition, max_count, branch),
+            encode_record(committed)};
+  constexpr std::string_view kFeature =
+      "nextval that moves a sequence back, in the transaction that has altered it";
+  SequenceDefinition definition = sequence.definition;
+  if ((definition.increment > 0) != (committed.definition.increment > 0)) throw_unsupported(kFeature);
+  definition.is_cyclic &= committed.definition.is_cyclic;
+  try {
+    return {reserve_sequence_values(store, definition, max_count, branch), encode_record(sequence)};
+  } catch (const SqlError& error) {
+    if (error.code == sqlstate::kSequenceGeneratorLimitExceeded && sequence.definition.is_cyclic)
+      throw_unsupported(kFeature);
+    throw;
+  }
 }
 
 }  // namespace redoguard::sql

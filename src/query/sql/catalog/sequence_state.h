@@ -24,4 +24,16 @@ struct SequenceState {
 [[nodiscard]] SequenceRange reserve_sequence_values(TreeStore& store, const SequenceDefinition& sequence,
                                                     uint64_t max_count, const HistoryBranch& branch);
 
+struct SequenceReservation {
+  SequenceRange values;
+  Bytes sequence;  // The encoded NamedSequence to which `values` conform.
+};
+
+// Like reserve_sequence_values with the committed definition, if `sequence` has one. With
+// `may_be_uncommitted` it uses that of `sequence`, and throws 0A000 if a rollback would then leave the state
+// moved back.
+[[nodiscard]] SequenceReservation reserve_current_values(TreeStore& store, const NamedSequence& sequence,
+                                                         bool may_be_uncommitted, uint64_t max_count,
+                                                         const HistoryBranch& branch);
+
 }  // namespace redoguard::sql

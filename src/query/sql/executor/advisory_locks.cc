@@ -24,7 +24,7 @@ Value take_advisory_lock(const Execution& execution, const Expression& call,
   const LockStrength strength = function.is_shared ? LockStrength::kShare : LockStrength::kUpdate;
   LockDecisions* decisions = execution.context.lock_decisions;
   if (function.waits || decisions == nullptr) {
-    execution.record_row_lock(table, key, strength);
+    execution.record_requested_lock(table, key, strength);
     return function.waits ? Value::make_bytes("") : Value::make_boolean(true);
   }
   std::ignore = decisions->start_clause();

@@ -101,6 +101,9 @@ class Execution : public WorkMeter {
   void record_row_lock(const Table& table, ByteSpan key, LockStrength strength) const {
     if (context.lock_observer != nullptr) context.lock_observer->record_row_lock(table, key, strength);
   }
+  void record_requested_lock(const Table& table, ByteSpan key, LockStrength strength) const {
+    if (context.lock_observer != nullptr) context.lock_observer->record_requested_lock(table, key, strength);
+  }
   void record_table_use(const Table& table) const {
     if (context.placement_stamps != nullptr) context.placement_stamps->add_table(table);
   }

@@ -99,7 +99,7 @@ bool lock_current_row(const Execution& execution, const RowLock& lock) {
                                                      : StoredRowKey{*lock.table, 0, key.get_bytes()};
   const ExecutionContext& context = execution.context;
   if (lock.wait_policy == LockWaitPolicy::kWait || context.lock_decisions == nullptr) {
-    execution.record_row_lock(row.table, row.key, lock.strength);
+    execution.record_requested_lock(row.table, row.key, lock.strength);
     return true;
   }
   if (context.lock_decisions->try_lock_row(context.lock_observer, row.table, row.key, lock.strength,

@@ -161,7 +161,10 @@ class RowWriter {
     for (const auto& [index, value] : update.assignments)
       new_row[index] = execution_.evaluate_expression(value);
     const bool has_triggers = !target_.triggers.empty();
-    if (has_triggers && !fire_before_triggers(key, new_row)) return {};
+    if (has_triggers && !fire_before_triggers(key, new_row)) {
+      lock_skipped_row(update, key);
+      return {};
+    }
     if (!table_.generated_columns.empty())
       compute_generated_columns(table_, new_row, execution_.context, buffers_.row_arena);
     if (update.assigns_partition_key && !is_row_in_partition(buffers_.store, table_, new_row)) {
@@ -211,7 +214,8 @@ class RowWriter {
 
   void delete_row(ByteSpan key) {
     if (!target_.triggers.empty()) {
-      if (!fire_before_triggers(key, nullptr)) return;
+      if (!fire_before_triggers(key, nullptr))
+        return execution_.record_row_lock(table_, key, LockStrength::kUpdate);
       queue_after_row_triggers(execution_, target_, row_, nullptr);
     }
     if (target_.returns_rows) emit_loaded_row();
@@ -244,6 +248,21 @@ class RowWriter {
     const std::span values(row, row != nullptr ? table_.columns.size() : 0);
     if (changes_ != nullptr) changes_->record_row(execution_, key, values);
     for (HiddenChanges* changes : hidden_changes_) changes->record_row(execution_, key, values, movement);
+  }
+
+  // PostgreSQL locks the row before it decides, in the mode that the assigned columns could need.
+  void lock_skipped_row(const RowUpdate& update, ByteSpan key) const {
+    const auto is_assigned = [&](size_t column) {
+      return std::ranges::count(update.assignments, column, &std::pair<size_t, Expression>::first) > 0;
+    };
+    const bool may_change_key =
+        std::ranges::any_of(table_.key_columns, is_assigned) ||
+        std::ranges::any_of(table_.indexes, [&](const Index& index) {
+          return index.is_unique && index.is_plain() &&
+                 std::ranges::any_of(index.columns, is_assigned, &IndexColumn::column_index);
+        });
+    execution_.record_row_lock(table_, key,
+                               may_change_key ? LockStrength::kUpdate : LockStrength::kNoKeyUpdate);
   }
 
   void erase_row(ByteSpan key) {
@@ -393,8 +412,9 @@ class RowWriter {
     }
     if (!find_row(key)) return;  // An overflow page is missing.
     decode_row(proposed.key, proposed.value, buffers_.row.data() + insert.excluded_register);
-    if (execution_.satisfies_condition(insert.conflict_filter))
-      record_affected_key(insert, update_row(insert.conflict_update, key));
+    if (!execution_.satisfies_condition(insert.conflict_filter))
+      return lock_skipped_row(insert.conflict_update, key);
+    record_affected_key(insert, update_row(insert.conflict_update, key));
   }
 
   // The write has invalidated values that borrow from a page, so RETURNING decodes the row again.
@@ -441,6 +461,11 @@ void read_copied_columns(Execution& execution, const InsertPlan& insert, ByteSpa
   for (const size_t index : insert.target_columns) {
     const Type type = table.columns[index].type;
     row[index] = take_stored_value(type.id, batch, buffers.row_arena, &buffers.large_values);
+    // The batch is from the snapshot, and the enum may have other positions now.
+    if (get_element_type(type.id) == TypeId::kEnum && !row[index].is_null()) {
+      row[index] = std::ranges::find(table.enum_types, static_cast<uint32_t>(type.modifier), &EnumType::oid)
+                       ->convert_value(type.id, row[index], buffers.row_arena);
+    }
     // A batch omits the padding of char(n), which only an expression can observe. A partition has its own.
     if (type.id == TypeId::kChar && (table.has_row_expressions || table.partition_key) &&
         !row[index].is_null())

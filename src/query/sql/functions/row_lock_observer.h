@@ -31,7 +31,11 @@ class RowLockObserver {
   // For the rows that PostgreSQL would lock: those that the statement has written, and those that a locking
   // clause returns or skips by OFFSET.
   virtual void record_row_lock(const Table& table, ByteSpan key, LockStrength strength) = 0;
-  // Like record_row_lock, but returns false instead if the statement would have to wait for that lock.
+  // For a locking clause or an advisory lock.
+  virtual void record_requested_lock(const Table& table, ByteSpan key, LockStrength strength) {
+    record_row_lock(table, key, strength);
+  }
+  // Like record_requested_lock, but returns false instead if the statement would have to wait for that lock.
   [[nodiscard]] virtual bool try_row_lock(const Table& table, ByteSpan key, LockStrength strength) = 0;
   // `tree` is that of a unique index or of the table. A new primary key has only its row lock.
   virtual void record_unique_key(const Table& table, const TreeId& tree, ByteSpan key,

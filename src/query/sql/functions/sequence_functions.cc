@@ -12,7 +12,7 @@ SequenceSource& get_sequences(const Call& call) {
   return *call.context.sequences;
 }
 
-// In these calls, `bytes` is the identifier of the sequence, and then its definition or its name.
+// In these calls, `bytes` is the identifier of the sequence, and then its NamedSequence or its name.
 uint64_t get_sequence_id(const Call& call) { return load_unaligned<uint64_t>(call.expression.bytes.data()); }
 ByteSpan get_sequence_record(const Call& call) {
   return ByteSpan(call.expression.bytes).substr(sizeof(uint64_t));
@@ -88,12 +88,13 @@ Expression bind_sequence_function(TypeCoercer& coercer, std::string_view name,
                               : name == "nextval" ? privilege::kUsage | privilege::kUpdate
                                                   : privilege::kUsage | privilege::kSelect);
   }
-  const uint64_t id = decode_record<SequenceDefinition>(object->definition).id;
+  const NamedSequence sequence{decode_record<SequenceDefinition>(object->definition), object->name.name};
+  const uint64_t id = sequence.definition.id;
   (name == "setval" ? coercer.assigns_sequences : coercer.reads_sequences) = true;
   if (coercer.assigns_sequences && coercer.reads_sequences)
     throw_unsupported("setval together with nextval or currval");
   if (name != "setval")
-    return make_sequence_call(name == "nextval" ? call_nextval : call_currval, id, object->definition);
+    return make_sequence_call(name == "nextval" ? call_nextval : call_currval, id, encode_record(sequence));
   arguments.erase(arguments.begin());
   for (size_t index = 0; index < arguments.size(); ++index)
     arguments[index] = coercer.coerce_expression(std::move(arguments[index]), {kSetvalTypes.at(index)});

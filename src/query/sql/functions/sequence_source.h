@@ -8,6 +8,12 @@
 
 namespace redoguard::sql {
 
+// How a plan names a sequence. The plan may be outdated, or from a transaction that has not committed.
+struct NamedSequence {
+  SequenceDefinition definition;
+  QualifiedName name;
+};
+
 // Equally spaced values of one sequence.
 struct SequenceRange {
   // Removes the first value.
@@ -40,7 +46,7 @@ struct SequenceRange {
 class SequenceSource {
  public:
   virtual ~SequenceSource() = default;
-  // `sequence` is an encoded SequenceDefinition with this identifier.
+  // `sequence` is an encoded NamedSequence with this identifier.
   virtual int64_t take_next_value(uint64_t sequence_id, ByteSpan sequence) = 0;
   // The last value that the session has taken from that sequence, or with 0 from any.
   virtual std::optional<int64_t> find_current_value(uint64_t sequence_id) = 0;

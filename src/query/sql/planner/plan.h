@@ -44,6 +44,8 @@ struct Plan {
   bool calls_stored_function = false;  // Whose statements may call SessionFunctions.
   bool has_call_arguments = false;  // PlanBody::call_arguments is not empty, so a session can precompute it.
   CallEffect call_effect = CallEffect::kNone;
+  // One of its functions or triggers has a locking clause, or writes and so may fire a trigger with one.
+  bool may_lock_in_routine = false;
   bool is_simple = true;          // It has no join, subquery or WITH, and so at most one table.
   TreeId tree;                    // Of the first table whose rows it accesses, if any.
   uint64_t definition_stamp = 0;  // With `tree` it determines that table and the named types and sequences.

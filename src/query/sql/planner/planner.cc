@@ -217,6 +217,7 @@ void Planner::finish_planning() {
     body.functions = std::move(binder.functions);
     plan.is_simple = false;
     plan.calls_stored_function = plan.reads_table = true;
+    plan.may_lock_in_routine = binder.has_trigger_with_effect || binder.call_effect != CallEffect::kNone;
   }
   if (plan.calls_stored_function || may_cascade) {
     body.routine_cache = std::make_shared<RoutineCache>();

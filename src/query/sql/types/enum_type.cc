@@ -8,14 +8,25 @@
 
 namespace redoguard::sql {
 
+namespace {
+
+[[noreturn]] void throw_invalid_label(std::string_view enum_name, std::string_view text) {
+  throw_error(sqlstate::kInvalidTextRepresentation, "invalid input value for enum {}: \"{}\"", enum_name,
+              abbreviate_text(text));
+}
+
+Bytes encode_label(const EnumType::Label& label) {
+  Bytes value;
+  append_big_endian(label.position, value);
+  return value.append(label.text);
+}
+
+}  // namespace
+
 Bytes EnumType::encode_values() const {
   Bytes values;
   append_byte_string(name, values);
-  for (const Label& label : labels) {
-    Bytes value;
-    append_big_endian(label.position, value);
-    append_byte_string(value.append(label.text), values);
-  }
+  for (const Label& label : labels) append_byte_string(encode_label(label), values);
   add_current_cost(values.size());
   return values;
 }
@@ -32,8 +43,18 @@ Value parse_enum_value(TypeId type, ByteSpan values, std::string_view text, Aren
     if (const ByteSpan value = take_byte_string(values); value.substr(kEnumPositionSize) == text)
       return arena.copy_bytes(value);
   }
-  throw_error(sqlstate::kInvalidTextRepresentation, "invalid input value for enum {}: \"{}\"", name,
-              abbreviate_text(text));
+  throw_invalid_label(name, text);
+}
+
+Value EnumType::convert_value(TypeId type, Value value, Arena& arena) const {
+  if (is_array_type(type)) {
+    return convert_elements(TypeId::kEnum, TypeId::kEnum, value, arena,
+                            [&](Value element) { return convert_value(TypeId::kEnum, element, arena); });
+  }
+  add_current_cost(labels.size());
+  const auto label = std::ranges::find(labels, get_enum_label(value), &Label::text);
+  if (label == labels.end()) throw_invalid_label(name, get_enum_label(value));
+  return arena.copy_bytes(encode_label(*label));
 }
 
 void EnumType::insert_label(size_t index, std::string_view text) {

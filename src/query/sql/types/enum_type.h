@@ -22,6 +22,9 @@ struct EnumType {
   [[nodiscard]] Type get_type() const { return {TypeId::kEnum, static_cast<int32_t>(oid)}; }
   // The name and all values, for parse_enum_value.
   [[nodiscard]] Bytes encode_values() const;
+  // `value` has `type`, which is an enum or an array of one. The result has its labels, with the positions of
+  // this enum.
+  [[nodiscard]] Value convert_value(TypeId type, Value value, Arena& arena) const;
   // The label gets the index `index`.
   void insert_label(size_t index, std::string_view text);
 

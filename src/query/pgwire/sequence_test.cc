@@ -1,0 +1,119 @@
+// Sequence values of outdated plans, and of commits that differ from the run on their snapshot.
+
+#include "query/pgwire/testing/server_fixture.h"
+
+namespace redoguard {
+namespace {
+
+using testing::EndsWith;
+using testing::HasSubstr;
+
+class SequenceTest : public ServerFixture {
+ protected:
+  void SetUp() override {
+    ServerFixture::SetUp();
+    first_.emplace(connect_client());
+    second_.emplace(connect_client());
+  }
+  // A debit takes a value only if it overdraws its account.
+  void create_alert_trigger() {
+    ASSERT_THAT(first_->run_query(R"(
+        CREATE TABLE alerts (id serial PRIMARY KEY, account bigint);
+        CREATE TABLE notes (alert int);
+        CREATE FUNCTION add_alert() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN INSERT INTO alerts (account) VALUES (NEW.id); RETURN NULL; END $$;
+        CREATE TRIGGER add_alert AFTER UPDATE ON accounts FOR EACH ROW WHEN (NEW.balance < 0)
+        EXECUTE FUNCTION add_alert())"),
+                EndsWith("C(CREATE TRIGGER) Z(I)"));
+  }
+  static std::string format_debit(int amount) {
+    return fmt::format("UPDATE accounts SET balance = balance - {} WHERE id = 1", amount);
+  }
+
+  std::optional<WireClient> first_;
+  std::optional<WireClient> second_;
+};
+
+TEST_F(SequenceTest, OldSnapshotTakesValuesOfTheCurrentDefinition) {
+  for (const std::string_view rename : {"", "ALTER SEQUENCE s.numbers RENAME TO renamed"}) {
+    first_->run_query(
+        "DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; CREATE SEQUENCE s.numbers MAXVALUE 2 CYCLE");
+    first_->run_query("BEGIN; SELECT * FROM accounts");
+    second_->run_query("ALTER SEQUENCE s.numbers NO CYCLE NO MAXVALUE INCREMENT 10");
+    second_->run_query("SELECT nextval('s.numbers')");
+    EXPECT_THAT(second_->run_query("SELECT nextval('s.numbers')"), HasSubstr("D(11)"));
+    second_->run_query(rename);
+    EXPECT_THAT(first_->run_query("SELECT n > 11 AND n % 10 = 1 FROM (SELECT nextval('s.numbers') n) t"),
+                HasSubstr("D(t)"))
+        << rename;
+    first_->run_query("ROLLBACK");
+  }
+}
+
+TEST_F(SequenceTest, UncommittedDefinitionAppliesButCannotMoveTheSequenceBack) {
+  first_->run_query("CREATE SEQUENCE numbers");
+  first_->run_query("SELECT nextval('numbers')");
+  const auto take_value_after = [&](std::string_view options) {
+    first_->run_query(fmt::format("BEGIN; ALTER SEQUENCE numbers {}", options));
+    std::string responses = first_->run_query("SELECT nextval('numbers')");
+    first_->run_query("ROLLBACK");
+    return responses;
+  };
+  EXPECT_THAT(take_value_after("INCREMENT 10"), HasSubstr("D(11)"));
+  EXPECT_THAT(take_value_after("INCREMENT -1"), HasSubstr("E(0A000)"));
+  EXPECT_THAT(take_value_after("MAXVALUE 11 CYCLE"), HasSubstr("E(0A000)"));
+  EXPECT_THAT(first_->run_query("SELECT nextval('numbers') > 11"), HasSubstr("D(t)"));
+}
+
+TEST_F(SequenceTest, ValuesOfAnOutdatedPlanAreTakenAgain) {
+  first_->run_query(
+      "CREATE TABLE parents (id serial PRIMARY KEY, name text); CREATE TABLE children (parent int)");
+  constexpr std::string_view kQuery =
+      "INSERT INTO parents (name) VALUES ('x') RETURNING id; INSERT INTO children VALUES (lastval()) "
+      "RETURNING parent";
+  const auto expect_id = [&](int id) {
+    EXPECT_EQ(first_->run_query(kQuery),
+              fmt::format("T(id) D({0}) C(INSERT 0 1) T(parent) D({0}) C(INSERT 0 1) Z(I)", id));
+  };
+  expect_id(1);
+  first_->run_query("ALTER SEQUENCE parents_id_seq INCREMENT 50");
+  expect_id(51);
+  first_->run_query("SELECT setval('parents_id_seq', 1000)");
+  expect_id(1050);
+  first_->run_query("ALTER SEQUENCE parents_id_seq MAXVALUE 1060");
+  EXPECT_THAT(first_->run_query(kQuery), HasSubstr("E(2200H)"));
+}
+
+TEST_F(SequenceTest, CommitTakesValuesThatItsSnapshotDidNotNeed) {
+  create_alert_trigger();
+  first_->run_query("BEGIN; " + format_debit(60));
+  first_->run_query("INSERT INTO alerts (account) VALUES (2)");
+  first_->run_query("INSERT INTO notes VALUES (currval('alerts_id_seq'))");
+  second_->run_query(format_debit(60));
+  EXPECT_EQ(first_->run_query("COMMIT"), "C(COMMIT) Z(I)");
+  EXPECT_EQ(first_->run_query(
+                "SELECT account, id = (TABLE notes), id = currval('alerts_id_seq') FROM alerts ORDER BY id"),
+            "T(account,?column?,?column?) D(1,f,f) D(2,t,t) C(SELECT 2) Z(I)");
+}
+
+TEST_F(SequenceTest, CurrentValueIsNeverOneThatTheCommitHasNotUsed) {
+  create_alert_trigger();
+  for (const std::string_view function : {"currval('alerts_id_seq')", "lastval()"}) {
+    for (const bool is_with_commit : {false, true}) {
+      first_->run_query("UPDATE accounts SET balance = 100");
+      first_->run_query("BEGIN; " + format_debit(150));
+      const std::string insert = fmt::format("INSERT INTO notes VALUES ({});", function);
+      if (!is_with_commit) first_->run_query(insert);
+      second_->run_query(format_debit(-100));
+      EXPECT_THAT(first_->run_query((is_with_commit ? insert : "") + "COMMIT"), EndsWith("E(40001) Z(I)"));
+    }
+  }
+  first_->run_query("UPDATE accounts SET balance = 100");
+  first_->run_query("BEGIN; " + format_debit(150));
+  second_->run_query(format_debit(-100));
+  EXPECT_EQ(first_->run_query("COMMIT"), "C(COMMIT) Z(I)");
+  EXPECT_THAT(first_->run_query("SELECT currval('alerts_id_seq')"), HasSubstr("E(55000)"));
+}
+
+}  // namespace
+}  // namespace redoguard
