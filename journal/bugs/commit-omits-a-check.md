@@ -12,6 +12,7 @@
 | A row that a trigger or `ON CONFLICT ... WHERE` skipped was not locked | The lock was recorded after the change | It is recorded for a skipped row too |
 | `FOR UPDATE` in a `WITH` item locked only the rows that the outer query kept | The item was inlined | It is materialized, as in PostgreSQL |
 | `FOR UPDATE` in a trigger, or in a function that was replaced after `PREPARE`, locked nothing | Only the text of a statement decided whether it locks | Its plan decides too |
+| After `FOR UPDATE`, a lookup read a table that a newer one shadowed | It ran on the locked row with a cached plan | A table outside the first schema of the search path needs a locking read |
 
 **Cost.** In a block, a write whose trigger locks or writes runs twice on the snapshot, the first time to find its locks. Transactions of one round trip do not.
 A trigger of a `COPY` or of a referential action still locks only at `COMMIT`.

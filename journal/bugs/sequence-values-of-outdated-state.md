@@ -9,8 +9,11 @@
 | After `setval` or `ALTER SEQUENCE`, serial values descended within a transaction, repeated, or `lastval()` named another row | Values of an outdated plan survived `kOutdatedPlan` or a rewind | All deferred statements return their values, and a returned value serves only its own definition |
 | `INSERT ... SELECT` with a serial key never ended while its source grew | The commit stopped at one value more than its snapshot took | It gets an offer, at first an eighth of its values and then four times as many |
 | A stored `currval` named a row that the commit did not insert | The commit repeated the answer without checking that it had used the value | That is a conflict. The session's current value is corrected after the commit |
+| After `setval`, `lastval()` was outdated and `currval` gave 55000 | Current values are kept by an identifier, which a restart replaces | The run reports each `setval`, and `currval` falls back to the previous identifier |
+| A role without privileges exhausted a sequence with refused inserts | The session precomputed the rows, and only the writer checks privileges | It takes values in advance only for a role that has committed some of that sequence since its last 42501 |
 
-**Cost.** A reservation reads one more catalog row. It scans the catalog's objects if the sequence has been renamed, dropped or not yet committed.
+**Cost.** A role's first insert with a sequence runs on a snapshot, once for each session thread. After a revocation, one statement for each thread still takes its values.
+A reservation reads one more catalog row. It scans the catalog's objects if the sequence has been renamed, dropped or not yet committed.
 If a commit uses none of its values, `currval` then gives 55000 even if an earlier transaction had defined it.
 
 | Rejected option | Objection |

@@ -680,5 +680,20 @@ TEST_F(RowLockTest, LockingClauseOfATriggerLocksItsRowsAndNoOthers) {
   }
 }
 
+TEST_F(RowLockTest, LookupAfterALockingReadFindsANewTableEarlierInTheSearchPath) {
+  WireClient client = connect_client();
+  client.run_query("CREATE SCHEMA tenant; SET search_path = tenant, public");
+  const auto read_balance = [&] {
+    client.run_query("BEGIN; SELECT balance FROM public.accounts WHERE id = 1 FOR UPDATE");
+    std::string responses = client.run_query("SELECT balance FROM accounts WHERE id = 1");
+    client.run_query("COMMIT");
+    return responses;
+  };
+  for (int count = 0; count < 2; ++count) EXPECT_THAT(read_balance(), HasSubstr("D(100)"));
+  client.run_query(
+      "CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint); INSERT INTO accounts VALUES (1, 7)");
+  EXPECT_THAT(read_balance(), HasSubstr("D(7)"));
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -115,5 +115,32 @@ TEST_F(SequenceTest, CurrentValueIsNeverOneThatTheCommitHasNotUsed) {
   EXPECT_THAT(first_->run_query("SELECT currval('alerts_id_seq')"), HasSubstr("E(55000)"));
 }
 
+TEST_F(SequenceTest, SetvalChangesTheCurrentValueAndARestartDoesNot) {
+  first_->run_query("CREATE SEQUENCE numbers");
+  first_->run_query("SELECT nextval('numbers')");
+  const auto expect_value_after = [&](std::string_view query, int value) {
+    first_->run_query(query);
+    EXPECT_THAT(first_->run_query("SELECT currval('numbers'), lastval()"),
+                HasSubstr(fmt::format("D({0},{0})", value)))
+        << query;
+  };
+  expect_value_after("SELECT setval('numbers', 100)", 100);
+  expect_value_after("BEGIN; SELECT setval('numbers', 200)", 200);
+  expect_value_after("SELECT nextval('numbers'); COMMIT", 201);
+  expect_value_after("ALTER SEQUENCE numbers RESTART", 201);
+}
+
+TEST_F(SequenceTest, RefusedInsertTakesNoValueAndAnAllowedOneSoonNeedsNoSnapshot) {
+  first_->run_query("CREATE TABLE branches (id serial PRIMARY KEY, name text); CREATE ROLE teller");
+  constexpr std::string_view kInsert = "INSERT INTO branches (name) VALUES ('x') RETURNING id";
+  second_->run_query("SET ROLE teller");
+  EXPECT_THAT(second_->run_query(kInsert), HasSubstr("E(42501)"));
+  first_->run_query("GRANT ALL ON branches TO teller; GRANT ALL ON SEQUENCE branches_id_seq TO teller");
+  EXPECT_THAT(second_->run_query(kInsert), HasSubstr("D(1)"));
+  const uint64_t snapshot_count = engine_.get_counters().snapshot_count;
+  EXPECT_THAT(second_->run_query(kInsert), HasSubstr("D(2)"));
+  EXPECT_EQ(engine_.get_counters().snapshot_count, snapshot_count);
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -3,6 +3,7 @@
 #include "query/program/backend_messages.h"
 #include "query/program/statement_error.h"
 #include "query/sql/access/plan_access.h"
+#include "query/sql/planner/plan_body.h"
 #include "query/tree/stored_value.h"
 #include "query/tree/tree_store.h"
 
@@ -92,6 +93,15 @@ class MessageWriter final : public sql::RowSink {
   const LoggedStatement& logged_;
   const sql::Plan& plan_;
 };
+
+// Whether a table that is newer than `plan` may precede its table in the search path.
+bool may_be_shadowed(const sql::Statement& statement, const sql::Plan& plan) {
+  if (sql::get_search_path_prefix(statement.text).empty()) return false;
+  const std::vector<std::string> schemas = sql::get_search_path(statement.text).schemas;
+  return schemas.size() > 1 && std::ranges::any_of(plan.body->tables, [&](const sql::PlanTable& used) {
+           return used.table->schema != schemas.front();
+         });
+}
 
 // Changes the statement's element of `rows`, and appends its StatementResult. Returns false, which costs less
 // than WriterRequired, if it needs another row or stores a large value.
@@ -190,6 +200,7 @@ std::optional<Bytes> run_on_accessed_rows(std::vector<AccessedRow> rows, const P
         return output.reset();
       if (logged.action != StatementAction::kReport || logged.reserves_rows || plan == nullptr ||
           sql::writes_other_keys(*plan) || plan->random_call_count > 0 ||
+          (lookup == nullptr && may_be_shadowed(*logged.statement, *plan)) ||
           !run_statement(logged, *plan, builder.get_parameters(logged.parameters), transaction_time,
                          *workspace, rows, lookup, *output)) {
         return output.reset();

@@ -41,9 +41,9 @@ void CallSubmission::add_call(size_t statement_index, ByteSpan argument_keys, Pr
   traced_argument_keys_ = argument_keys;
 }
 
-ByteSpan CallSubmission::build_request(bool repeats_values) {
+ByteSpan CallSubmission::build_request(bool needs_report) {
   encoded_request_.clear();
-  if (first_offer_index_ == kNoStatement && traced_index_ == kNoStatement && !repeats_values) return {};
+  if (first_offer_index_ == kNoStatement && traced_index_ == kNoStatement && !needs_report) return {};
   CallRequest request{.first_statement_index = first_offer_index_, .traced_statement_index = traced_index_};
   for (size_t index = first_offer_index_; index < statements_.size(); ++index) {
     if (serves_deferred_statements_ && builder_.get_statements()[index].is_deferred())
@@ -71,7 +71,7 @@ bool CallSubmission::handle_result(CommitResult& result, bool has_read_scn) {
     const bool uses_values = has_status(result, ProgramStatus::kCompleted) ||
                              has_status(result, ProgramStatus::kStatementFailed) ||
                              has_status(result, ProgramStatus::kAborted);
-    if (report && has_status(result, ProgramStatus::kCompleted)) correct_current_values(report->partial_uses);
+    if (report && has_status(result, ProgramStatus::kCompleted)) correct_current_values(*report);
     offer_.settle_values(report && uses_values ? &*report : nullptr);
     if (report && has_status(result, ProgramStatus::kCompleted)) {
       for (const std::shared_ptr<CachedStatement>& cached : get_offer_statements())
@@ -84,7 +84,12 @@ bool CallSubmission::handle_result(CommitResult& result, bool has_read_scn) {
          handle_shortage(result.output, has_read_scn);
 }
 
-void CallSubmission::correct_current_values(std::span<const PartialSequenceUse> partial_uses) {
+void CallSubmission::correct_current_values(const CallReport& report) {
+  for (const auto& [statement_index, restart] : report.restarts) {
+    if (builder_.get_statements()[statement_index].action == StatementAction::kReport)
+      lender_.record_restart(restart);
+  }
+  const std::span<const PartialSequenceUse> partial_uses = report.partial_uses;
   std::map<uint64_t, std::optional<int64_t>> last_values;
   for (const PartialSequenceUse& use : partial_uses) last_values[use.sequence_id];
   for (auto& [sequence_id, last_value] : last_values) {

@@ -20,11 +20,13 @@ class CallSubmission {
   [[nodiscard]] bool uses_offer(size_t statement_index) const {
     return statement_index >= first_offer_index_;
   }
+  // The deferred statements that lack values then go to a snapshot.
+  void stop_serving_deferred_statements() { serves_deferred_statements_ = false; }
   // For a statement whose arguments are precomputed.
   void add_call(size_t statement_index, ByteSpan argument_keys, ProgramPlacement& placement);
   // Returns ProgramHeader::call_request, which is valid until the next call. Throws only 57014.
-  // `repeats_values` says that a statement which is not precomputed has recorded values.
-  [[nodiscard]] ByteSpan build_request(bool repeats_values);
+  // With `needs_report` the run reports how the session must correct its current values.
+  [[nodiscard]] ByteSpan build_request(bool needs_report);
   // Removes the CallReport from `result`. Returns true if another request must follow. `has_read_scn` is for
   // ResultMode::kDigests.
   [[nodiscard]] bool handle_result(CommitResult& result, bool has_read_scn);
@@ -39,7 +41,7 @@ class CallSubmission {
   }
   [[nodiscard]] bool handle_shortage(ByteSpan output, bool has_read_scn);
   [[nodiscard]] bool supplement_values(uint32_t statement_index, const MissingSequence& missing);
-  void correct_current_values(std::span<const PartialSequenceUse> partial_uses);
+  void correct_current_values(const CallReport& report);
 
   SequenceLender& lender_;
   const ProgramBuilder& builder_;

@@ -26,6 +26,32 @@ bool frees_space(const LoggedStatement& logged) {
 
 bool needs_space(const LoggedStatement& logged) { return logged.statement->is_write && !frees_space(logged); }
 
+// Stops a precomputation that would take a value for a role whose privileges no writer has confirmed.
+class CheckedSequences final : public sql::SequenceSource {
+ public:
+  CheckedSequences(sql::SequenceSource* source, const StatementCache& cache, sql::RoleId role_id)
+      : source_(source), cache_(cache), role_id_(role_id) {}
+
+  [[nodiscard]] bool has_refused() const { return has_refused_; }
+
+  int64_t take_next_value(uint64_t sequence_id, ByteSpan sequence) override {
+    if (cache_.is_sequence_user(role_id_, sequence_id))
+      return source_->take_next_value(sequence_id, sequence);
+    has_refused_ = true;
+    sql::throw_unsupported("nextval before the check of privileges");
+  }
+  std::optional<int64_t> find_current_value(uint64_t sequence_id) override {
+    return source_->find_current_value(sequence_id);
+  }
+  void record_restart(const sql::SequenceRestart& restart) override { source_->record_restart(restart); }
+
+ private:
+  sql::SequenceSource* source_;
+  const StatementCache& cache_;
+  sql::RoleId role_id_;
+  bool has_refused_ = false;
+};
+
 }  // namespace
 
 CommitRequest ProgramSubmission::build_request(const LockRequest& lock_request,
@@ -108,7 +134,8 @@ void ProgramSubmission::encode_program(const LockRequest& lock_request,
       lock_request.kind == ProgramKind::kCommit && !has_inline_values_ && parameter_size <= kMaxForwardedSize;
   const sql::PrecomputationOutput output{program, has_values ? &values : nullptr, kMaxPrecomputedSize,
                                          &workspace->argument_keys};
-  bool repeats_sequence_values = false;
+  // A schema change may be a call of setval.
+  bool needs_report = plannable_count_ < statements_.size();
   for (size_t index = 0; index < statements_.size(); ++index) {
     if (index % kInterruptCheckInterval == kInterruptCheckInterval - 1) check_for_interrupt();
     LoggedStatement& logged = builder_.get_statement(index);
@@ -127,8 +154,10 @@ void ProgramSubmission::encode_program(const LockRequest& lock_request,
       statement.tree = plan->tree;
       statement.definition_stamp = plan->definition_stamp;
       const size_t values_size = values.size();
-      const bool takes_values = logged.is_deferred() && !(calls_ && calls_->uses_offer(index));
-      StatementSequences sequences(logged.sequence_values, takes_values ? sequences_ : nullptr);
+      const bool takes_values =
+          sequences_ != nullptr && logged.is_deferred() && !(calls_ && calls_->uses_offer(index));
+      CheckedSequences supplier(sequences_, cache_, builder_.get_role_id(logged));
+      StatementSequences sequences(logged.sequence_values, takes_values ? &supplier : nullptr);
       workspace->argument_keys.clear();
       statement.block_kind =
           workspace->executor.precompute_block(*plan, parameters,
@@ -138,6 +167,8 @@ void ProgramSubmission::encode_program(const LockRequest& lock_request,
                                                 .literal_time_zone = logged.find_literal_time_zone(),
                                                 .sequences = &sequences},
                                                output, check_for_interrupt);
+      // With an offer, the statement would keep a demand and never be precomputed.
+      if (supplier.has_refused() && calls_) calls_->stop_serving_deferred_statements();
       // Calls outside the inserted rows take their values in an order that only a whole execution repeats.
       if (sequences.has_remaining_values()) {
         statement.block_kind = sql::BlockKind::kParameters;
@@ -158,13 +189,13 @@ void ProgramSubmission::encode_program(const LockRequest& lock_request,
     }
     if (statement.block_kind == sql::BlockKind::kParameters) program.append(parameters);
     statement.block.size = program.size() - statement.block.offset;
-    repeats_sequence_values |= !statement.options.sequence_values.empty();
+    needs_report |= !statement.options.sequence_values.empty();
     append_statement(statement, workspace->statements);
   }
-  finish_program({transaction_time_, origin_, static_cast<uint32_t>(statements_.size()), lock_request,
-                  builder_.get_branch(), builder_.get_user(),
-                  calls_ ? calls_->build_request(repeats_sequence_values) : ByteSpan()},
-                 workspace->statements, program);
+  finish_program(
+      {transaction_time_, origin_, static_cast<uint32_t>(statements_.size()), lock_request,
+       builder_.get_branch(), builder_.get_user(), calls_ ? calls_->build_request(needs_report) : ByteSpan()},
+      workspace->statements, program);
   if (program.size() > kMaxCopiedProgramSize) {
     request.program = SharedBytes(std::exchange(program, {}));
     if (!values.empty()) request.values = SharedBytes(std::move(values));
@@ -194,6 +225,11 @@ bool ProgramSubmission::handle_result(CommitResult& result) {
   if (!has_status(result, ProgramStatus::kCompleted)) return false;
   for (const std::shared_ptr<CachedStatement>& cached : statements_) {
     if (cached->id != StatementId{}) cached->registry_generation = cache_.registry_generation;
+  }
+  for (const LoggedStatement& logged : builder_.get_statements()) {
+    for (const sql::SequenceRange& range : logged.sequence_values) {
+      if (!is_current_value(range)) cache_.add_sequence_user(builder_.get_role_id(logged), range.sequence_id);
+    }
   }
   return false;
 }

@@ -16,6 +16,7 @@ class RecordedSequences final : public sql::SequenceSource {
 
   int64_t take_next_value(uint64_t sequence_id, ByteSpan sequence) override;
   std::optional<int64_t> find_current_value(uint64_t sequence_id) override;
+  void record_restart(const sql::SequenceRestart& restart) override { offer_.record_restart(restart); }
   // Tells `offer` which values remain. Call it if the statement has run to its end.
   void report_unused_values();
 

@@ -77,6 +77,17 @@ void StatementCache::add_catalog_rows(std::span<const Bytes> rows) {
   }
 }
 
+void StatementCache::add_sequence_user(sql::RoleId role_id, uint64_t sequence_id) {
+  constexpr size_t kMaxUserCount = 65'536;
+  if (is_sequence_user(role_id, sequence_id)) return;
+  if (sequence_users_.size() == kMaxUserCount) sequence_users_.clear();
+  sequence_users_.emplace(role_id, sequence_id);
+}
+
+void StatementCache::remove_sequence_user(sql::RoleId role_id) {
+  absl::erase_if(sequence_users_, [role_id](const auto& user) { return user.first == role_id; });
+}
+
 std::unique_ptr<StatementCache::Workspace, StatementCache::WorkspaceRecycler>
 StatementCache::borrow_workspace() {
   if (idle_workspaces_.empty()) idle_workspaces_.push_back(std::make_unique<Workspace>());

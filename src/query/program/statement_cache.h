@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "query/program/call_route.h"
 #include "query/program/program_builder.h"
 #include "query/program/sequence_offer.h"
@@ -55,6 +57,14 @@ class StatementCache {
   void discard_plans(std::span<const std::shared_ptr<CachedStatement>> statements, uint64_t table_version);
   void add_catalog_rows(std::span<const Bytes> rows);
 
+  // A session takes values for an unchecked statement only if its role has committed some of that sequence.
+  // Otherwise a role without privileges could exhaust it.
+  [[nodiscard]] bool is_sequence_user(sql::RoleId role_id, uint64_t sequence_id) const {
+    return role_id == sql::kAdministratorRoleId || sequence_users_.contains(std::pair(role_id, sequence_id));
+  }
+  void add_sequence_user(sql::RoleId role_id, uint64_t sequence_id);
+  void remove_sequence_user(sql::RoleId role_id);
+
   // Advances when an executor does not know an identifier, because it probably lacks the others too.
   uint64_t registry_generation = 1;
 
@@ -64,6 +74,7 @@ class StatementCache {
   uint64_t discard_version_ = 0;  // No table in `planner_` was added before this version.
   absl::flat_hash_map<std::pair<const void*, const void*>, std::shared_ptr<CachedStatement>> statements_;
   size_t memory_size_ = 0;
+  absl::flat_hash_set<std::pair<sql::RoleId, uint64_t>> sequence_users_;
   std::vector<std::unique_ptr<Workspace>> idle_workspaces_;
 };
 

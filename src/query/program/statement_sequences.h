@@ -33,6 +33,9 @@ class StatementSequences final : public sql::SequenceSource {
 
   int64_t take_next_value(uint64_t sequence_id, ByteSpan sequence) override;
   std::optional<int64_t> find_current_value(uint64_t sequence_id) override;
+  void record_restart(const sql::SequenceRestart& restart) override {
+    if (supplier_ != nullptr) supplier_->record_restart(restart);
+  }
   // For another execution of the statement, which gets the same answers.
   void restart_answers() {
     cursors_.clear();

@@ -18,6 +18,7 @@ std::optional<CallReport> take_call_report(Bytes& output) {
 void CallServer::start_run(ByteSpan encoded_request) {
   missing_sequence_.reset();
   report_.partial_uses.clear();
+  report_.restarts.clear();
   if (!std::exchange(has_request_, !encoded_request.empty()) && !has_request_) return;
   request_ =
       has_request_ ? decode_value<CallRequest>(encoded_request).value_or(CallRequest()) : CallRequest();

@@ -36,12 +36,18 @@ struct PartialSequenceUse {
   uint64_t used_count = 0;
 };
 
+struct ReportedRestart {
+  uint32_t statement_index = 0;
+  sql::SequenceRestart restart;
+};
+
 // It ends the output of a program with a CallRequest, and is followed by its 32-bit size.
 struct CallReport {
   std::vector<uint32_t> used_value_counts;  // Per CallRequest::sequences.
   uint32_t last_sequence_index = 0;         // Of the last value that was used, if any.
   std::vector<TracedRow> rows;              // The first row of each of the first trees.
   std::vector<PartialSequenceUse> partial_uses;
+  std::vector<ReportedRestart> restarts;
 };
 
 // Removes the report from the end of `output`. nullopt if it has none.
@@ -72,6 +78,9 @@ class CallServer final : public sql::SequenceSource, RowObserver {
 
   int64_t take_next_value(uint64_t sequence_id, ByteSpan sequence) override;
   std::optional<int64_t> find_current_value(uint64_t sequence_id) override;
+  void record_restart(const sql::SequenceRestart& restart) override {
+    report_.restarts.push_back({statement_index_, restart});
+  }
 
  private:
   static constexpr size_t kMaxTracedTreeCount = 8;

@@ -52,6 +52,10 @@ bool Session::report_error(sql::SqlError error) {
     // A rewind would give each statement its own timeout.
     std::ignore = capture_statement_error([&] { coordinator_.check_shared_timeout(); });
   }
+  if (error.code == sqlstate::kInsufficientPrivilege) {
+    context_.environment.statement_cache.remove_sequence_user(
+        context_.variables.get_values().assumed_role_id.value_or(context_.identity.role_id));
+  }
   // A deferred statement may fail first, and a cached plan may be the cause.
   if (coordinator_.is_rewind_pending() || !coordinator_.stop_deferring_and_hold_output()) return false;
   if (error.code == sqlstate::kSerializationFailure && coordinator_.retry_transaction()) return false;

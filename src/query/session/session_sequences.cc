@@ -55,8 +55,12 @@ void SessionSequences::record_used_value(uint64_t sequence_id, ByteSpan sequence
   record_value(sequence_id, {value, std::hash<ByteSpan>()(sequence)});
 }
 
+void SessionSequences::record_restart(const sql::SequenceRestart& restart) {
+  current_values_[restart.id] = restart.value;
+  if (last_id_ == restart.previous_id) last_id_ = restart.id;
+}
+
 void SessionSequences::correct_current_value(uint64_t sequence_id, std::optional<int64_t> value) {
-  if (find_current_value(0) == find_current_value(sequence_id)) current_values_[0] = value;
   current_values_[sequence_id] = value;
 }
 
@@ -91,7 +95,7 @@ SessionSequences::TakenValue SessionSequences::allocate_value(uint64_t sequence_
 void SessionSequences::record_value(uint64_t sequence_id, TakenValue value) {
   extend_history(sequence_id, value);
   current_values_[sequence_id] = value.value;
-  current_values_[0] = value.value;
+  last_id_ = sequence_id;
 }
 
 void SessionSequences::extend_history(uint64_t sequence_id, TakenValue value) {
@@ -104,11 +108,11 @@ void SessionSequences::extend_history(uint64_t sequence_id, TakenValue value) {
       return;
     break;
   }
-  history_.push_back({taken, value.sequence_hash, find_current_value(sequence_id), find_current_value(0)});
+  history_.push_back({taken, value.sequence_hash, find_current_value(sequence_id), last_id_});
 }
 
 std::optional<int64_t> SessionSequences::find_current_value(uint64_t sequence_id) {
-  const auto found = current_values_.find(sequence_id);
+  const auto found = current_values_.find(sequence_id == 0 ? last_id_ : sequence_id);
   return found == current_values_.end() ? std::nullopt : found->second;
 }
 
@@ -116,7 +120,7 @@ void SessionSequences::return_values(size_t position) {
   for (; history_.size() > position; history_.pop_back()) {
     const TakenRange& taken = history_.back();
     current_values_[taken.values.sequence_id] = taken.previous_value;
-    current_values_[0] = taken.previous_last_value;
+    last_id_ = taken.previous_last_id;
     returned_values_.push_back(taken);
   }
   position_ = history_.size();

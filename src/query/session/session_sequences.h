@@ -18,6 +18,7 @@ class SessionSequences final : public SequenceLender {
 
   int64_t take_next_value(uint64_t sequence_id, ByteSpan sequence) override;
   std::optional<int64_t> find_current_value(uint64_t sequence_id) override;
+  void record_restart(const sql::SequenceRestart& restart) override;
   std::optional<BorrowedValue> borrow_value(uint64_t sequence_id, ByteSpan sequence,
                                             bool is_required) override;
   void record_used_value(uint64_t sequence_id, ByteSpan sequence, int64_t value) override;
@@ -38,9 +39,9 @@ class SessionSequences final : public SequenceLender {
   using TakenValue = SequenceAllocator::TakenValue;
   struct TakenRange {
     sql::SequenceRange values;
-    size_t sequence_hash = 0;                    // See TakenValue.
-    std::optional<int64_t> previous_value;       // Of that sequence.
-    std::optional<int64_t> previous_last_value;  // Of any.
+    size_t sequence_hash = 0;               // See TakenValue.
+    std::optional<int64_t> previous_value;  // Of that sequence.
+    uint64_t previous_last_id = 0;
   };
 
   std::optional<TakenValue> take_returned_value(uint64_t sequence_id, ByteSpan sequence);
@@ -49,7 +50,8 @@ class SessionSequences final : public SequenceLender {
   void extend_history(uint64_t sequence_id, TakenValue value);
 
   SessionContext& context_;
-  absl::flat_hash_map<uint64_t, std::optional<int64_t>> current_values_;  // The key 0 has lastval().
+  absl::flat_hash_map<uint64_t, std::optional<int64_t>> current_values_;
+  uint64_t last_id_ = 0;  // The sequence of lastval().
   std::vector<TakenRange> history_;
   size_t position_ = 0;                      // The earlier elements of `history_` do not grow.
   std::vector<TakenRange> returned_values_;  // The last one is used first.

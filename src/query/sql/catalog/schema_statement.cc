@@ -10,6 +10,7 @@
 #include "query/sql/catalog/trigger_statements.h"
 #include "query/sql/parser/scanner.h"
 #include "query/sql/routine/function_statements.h"
+#include "query/sql/types/record_codec.h"
 #include "query/tree/annotation.h"
 
 namespace redoguard::sql {
@@ -267,6 +268,10 @@ void assign_sequence(TreeStore& store, const SequenceAssignment& assignment, Exe
   CatalogObject sequence = *statement.find_object(ObjectKind::kSequence, assignment.name);
   restart_sequence(sequence, assignment.value, assignment.is_used, statement.seed);
   store_object(store, sequence);
+  if (assignment.is_used && context.sequences != nullptr) {
+    const auto definition = decode_record<SequenceDefinition>(sequence.definition);
+    context.sequences->record_restart({definition.previous_id, definition.id, assignment.value});
+  }
   const std::string name =
       format_identifier(sequence.name.name.schema) + '.' + format_identifier(sequence.name.name.name);
   annotate_statement(store.get_run(),

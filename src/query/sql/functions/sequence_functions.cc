@@ -25,8 +25,13 @@ Value call_nextval(const Call& call) {
 }
 
 Value call_currval(const Call& call) {
-  if (const std::optional<int64_t> value = get_sequences(call).find_current_value(get_sequence_id(call)))
-    return Value::make_integer(*value);
+  std::optional<int64_t> value = get_sequences(call).find_current_value(get_sequence_id(call));
+  if (!value && get_sequence_id(call) != 0) {
+    // A restart does not change the current value of a session.
+    if (const uint64_t id = decode_record<NamedSequence>(get_sequence_record(call)).definition.previous_id)
+      value = get_sequences(call).find_current_value(id);
+  }
+  if (value) return Value::make_integer(*value);
   throw_error(sqlstate::kObjectNotInPrerequisiteState, "{} is not yet defined in this session",
               get_sequence_id(call) == 0 ? "lastval" : "currval of the sequence");
 }
