@@ -22,6 +22,7 @@ CREATE VIEW key_counts AS SELECT id, count(name) FROM banks GROUP BY id
 CREATE VIEW bank_names AS SELECT * FROM (SELECT name FROM banks JOIN numbers ON a = id GROUP BY id) grouped
 CREATE VIEW name_copies AS SELECT name FROM bank_names GROUP BY name
 ALTER TABLE banks DROP CONSTRAINT banks_pkey
+ALTER TABLE banks DROP CONSTRAINT banks_pkey, ADD PRIMARY KEY (id)
 DO $$ BEGIN ALTER TABLE banks DROP CONSTRAINT banks_pkey; END $$
 ALTER TABLE banks DROP CONSTRAINT banks_pkey CASCADE
 SELECT viewname FROM pg_views WHERE schemaname = 'script'
@@ -96,6 +97,12 @@ ALTER TABLE tenant_10483.users OWNER TO user_50379
 SELECT pg_get_userbyid(relowner) FROM pg_class WHERE relnamespace = 'tenant_10483'::regnamespace
 DROP SCHEMA tenant_6234, tenant_10483 CASCADE
 DROP ROLE service_1929, user_50379
+-- A function that returns the rows of a table gets its new columns.
+CREATE TABLE rates (id int, amount int)
+INSERT INTO rates VALUES (1, 2)
+CREATE FUNCTION list_rates() RETURNS SETOF rates LANGUAGE sql AS 'SELECT * FROM rates'
+ALTER TABLE rates ADD COLUMN note text DEFAULT 'new'
+SELECT * FROM list_rates()
 -- A function keeps its volatility.
 CREATE FUNCTION get_constant() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1'
 SELECT provolatile, pg_get_functiondef(oid) FROM pg_proc WHERE proname = 'get_constant'

@@ -35,6 +35,25 @@ CREATE TABLE orders_1 PARTITION OF orders (FOREIGN KEY (original) REFERENCES ord
 INSERT INTO orders VALUES (1, NULL), (2, 1)
 DELETE FROM orders WHERE id = 1
 SELECT * FROM orders
+-- A foreign key ends with its unique key, also if the statement adds an equal one.
+ALTER TABLE parents DROP CONSTRAINT parents_pkey, ADD UNIQUE (id)
+BEGIN
+ALTER TABLE parents DROP CONSTRAINT parents_pkey CASCADE, ADD PRIMARY KEY (id)
+SELECT conname FROM pg_constraint WHERE conrelid = 'children'::regclass
+ROLLBACK
+-- CASCADE belongs to its command.
+ALTER TABLE parents ADD note text
+ALTER TABLE parents DROP COLUMN note CASCADE, DROP CONSTRAINT parents_pkey
+-- A key to the own partitioned table is verified after all partitions have changed.
+CREATE TABLE refunds (id int PRIMARY KEY, note text, original int) PARTITION BY RANGE (id)
+CREATE TABLE refunds_1 PARTITION OF refunds FOR VALUES FROM (0) TO (10)
+CREATE TABLE refunds_2 PARTITION OF refunds FOR VALUES FROM (10) TO (20)
+INSERT INTO refunds VALUES (1, '', 11), (11, '', 1)
+ALTER TABLE refunds DROP COLUMN note, ADD FOREIGN KEY (original) REFERENCES refunds
+ALTER TABLE refunds ALTER original TYPE bigint
+DO $$ BEGIN ALTER TABLE refunds ALTER original TYPE bigint USING original + 1; EXCEPTION WHEN foreign_key_violation THEN RAISE division_by_zero; END $$
+SELECT * FROM refunds
+SELECT count(*) FROM pg_constraint WHERE contype = 'f' AND NOT convalidated
 -- A mode of SET CONSTRAINTS cannot follow a rename.
 BEGIN
 SET CONSTRAINTS old_key IMMEDIATE

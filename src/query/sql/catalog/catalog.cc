@@ -7,6 +7,7 @@
 #include "query/sql/access/access_list.h"
 #include "query/sql/catalog/legacy_table_record.h"
 #include "query/sql/catalog/partition_store.h"
+#include "query/sql/routine/function_statements.h"
 #include "query/sql/types/record_codec.h"
 #include "query/tree/annotation.h"
 #include "query/tree/tree_cursor.h"
@@ -323,6 +324,9 @@ void replace_table_record(TreeStore& store, const TableRecord* old_record,
   if (new_record) {
     insert_index_names(store, *new_record);
     store_table_row(store, old_record, *new_record);
+    if (old_record != nullptr &&
+        new_record->definition.columns.size() > old_record->definition.columns.size())
+      extend_row_functions(store, new_record->definition);
   }
   store.bump_catalog_version_id();
 }

@@ -40,6 +40,13 @@ CommandPhase get_command_phase(const PgQuery__AlterTableCmd& command) {
   }
 }
 
+// The unique keys and the sequences, on which other objects can depend.
+size_t count_referable_parts(const TableDefinition& table) {
+  return (table.key_columns.empty() ? 0 : 1) +
+         std::ranges::count_if(table.indexes, &IndexDefinition::is_unique) +
+         table.list_owned_sequences().size();
+}
+
 std::string describe_command(const PgQuery__AlterTableCmd& command) {
   // Some names of the parser are abbreviated.
   constexpr auto kKeywords =
@@ -89,6 +96,14 @@ void check_storage_parameters(NodeList options) {
 std::optional<size_t> TableChange::find_new_index(size_t old_index) const {
   const auto source = std::ranges::find(sources, old_index, &ColumnSource::old_index);
   return source == sources.end() ? std::nullopt : std::optional<size_t>(source - sources.begin());
+}
+
+bool TableChange::keeps_unique_key(std::span<const size_t> columns) const {
+  TableDefinition kept{.partition_key = definition.partition_key};
+  if (!drops_primary_key) kept.key_columns = definition.key_columns;
+  std::ranges::copy_if(definition.indexes, std::back_inserter(kept.indexes),
+                       [](const IndexDefinition& index) { return index.tree != TreeId{}; });
+  return has_unique_key(kept, columns);
 }
 
 bool TableChange::keeps_columns(const TableDefinition& old_definition) const {
@@ -177,13 +192,22 @@ void DefinitionEditor::alter_table(const PgQuery__AlterTableStmt& node) {
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(
       order, {}, [&](size_t index) { return get_command_phase(*node.cmds[index]->alter_table_cmd); });
-  for (const size_t index : order) apply_command(*node.cmds[index]->alter_table_cmd, index);
+  bool has_restricted_drop = false;
+  for (const size_t index : order) {
+    const PgQuery__AlterTableCmd& command = *node.cmds[index]->alter_table_cmd;
+    is_cascading_command_ = command.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
+    const size_t old_count = count_referable_parts(definition_);
+    apply_command(command, index);
+    if (count_referable_parts(definition_) < old_count)
+      (is_cascading_command_ ? change_.cascades : has_restricted_drop) = true;
+  }
+  // The CASCADE of one command must not drop what depends on the target of another.
+  change_.cascades &= !has_restricted_drop;
 }
 
 void DefinitionEditor::apply_command(const PgQuery__AlterTableCmd& command, size_t command_index) {
   environment_.context.add_cost(statement_.size() + definition_.columns.size() * WorkMeter::kRowCost);
   const auto get_column_index = [&] { return get_columns().get_column_index(command.name); };
-  change_.cascades |= command.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
   switch (command.subtype) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
       if (command.missing_ok == 0 || get_columns().find_column(command.name))

@@ -35,13 +35,15 @@ struct TableChange {
 
   // The index that a column of the old definition now has, or nullopt if it is dropped.
   [[nodiscard]] std::optional<size_t> find_new_index(size_t old_index) const;
+  // Whether a unique key of `columns` remains that the table had before.
+  [[nodiscard]] bool keeps_unique_key(std::span<const size_t> columns) const;
   // Whether each column of `old_definition` remains, with its name and its type.
   [[nodiscard]] bool keeps_columns(const TableDefinition& old_definition) const;
 
   TableDefinition definition;
   std::vector<ColumnSource> sources;     // One for each column.
   bool needs_rewrite = false;            // The rows must be copied to a new tree.
-  bool cascades = false;                 // It may drop the foreign keys of other tables.
+  bool cascades = false;                 // It may drop what depends on its keys and sequences.
   std::vector<CatalogObject> sequences;  // New or changed.
   std::vector<SqlError> notices;         // For the client.
   bool is_recursive = true;              // False with ONLY.
@@ -49,6 +51,8 @@ struct TableChange {
   bool follows_parent = false;
   bool adds_relation = false;  // An index, a primary key or a sequence.
   bool changes_owner = false;
+  bool drops_primary_key = false;  // Also if it adds an equal one.
+  std::vector<std::string> added_foreign_keys;
 };
 
 // Applies one CREATE TABLE, ALTER TABLE, ALTER INDEX, CREATE INDEX or CREATE TRIGGER to a definition, with
@@ -180,6 +184,7 @@ class DefinitionEditor {
   ExpressionLocator locator_;
   const Environment& environment_;
   const Table old_columns_;
+  bool is_cascading_command_ = change_.cascades;
   // By column name: the first number that the default name of a check can still have.
   std::map<std::string, size_t> next_check_numbers_;
   std::optional<Table> columns_;  // From build_columns; reset by a change of a name or type.

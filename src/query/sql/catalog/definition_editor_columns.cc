@@ -166,7 +166,7 @@ void DefinitionEditor::drop_column(size_t column_index) {
   check_not_partition_column(column_index, "drop");
   for (size_t index = definition_.columns.size(); index-- > 0;) {
     if (!uses_column(definition_.columns[index].generation, column_index)) continue;
-    if (!change_.cascades) {
+    if (!is_cascading_command_) {
       throw_error(sqlstate::kDependentObjectsStillExist,
                   "cannot drop column {} because column {} depends on it",
                   definition_.columns[column_index].name, definition_.columns[index].name);

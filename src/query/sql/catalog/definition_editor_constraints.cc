@@ -242,6 +242,7 @@ void DefinitionEditor::add_foreign_key(const DeclaredConstraint& constraint) {
       throw_error(sqlstate::kSyntaxError, "the action of foreign key \"{}\" would assign a generated column",
                   key.name);
   }
+  change_.added_foreign_keys.push_back(key.name);
   definition_.foreign_keys.push_back(std::move(key));
 }
 
@@ -329,7 +330,7 @@ void DefinitionEditor::drop_primary_key() {
   definition_.key_columns.clear();
   definition_.key_name.clear();
   if (definition_.partition_key) definition_.partition_key->is_primary_key_invalid = false;
-  change_.needs_rewrite = true;
+  change_.needs_rewrite = change_.drops_primary_key = true;
 }
 
 void DefinitionEditor::alter_constraint(const PgQuery__Constraint& node) {

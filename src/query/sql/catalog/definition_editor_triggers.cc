@@ -97,7 +97,7 @@ bool DefinitionEditor::is_trigger_column(const TriggerDefinition& trigger, size_
 void DefinitionEditor::drop_column_triggers(size_t column_index) {
   std::erase_if(definition_.triggers, [&](const TriggerDefinition& trigger) {
     if (!is_trigger_column(trigger, column_index)) return false;
-    if (change_.cascades) return true;
+    if (is_cascading_command_) return true;
     throw_error(sqlstate::kDependentObjectsStillExist,
                 "cannot drop column {} because trigger {} depends on it",
                 definition_.columns[column_index].name, trigger.name);

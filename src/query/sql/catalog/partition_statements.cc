@@ -1,6 +1,7 @@
 #include "query/sql/catalog/partition_statements.h"
 
 #include <algorithm>
+#include <set>
 
 #include "query/sql/catalog/definition_change.h"
 #include "query/sql/catalog/partition_store.h"
@@ -285,6 +286,16 @@ void restrict_change_to_parent(const TableDefinition& current, TableChange& chan
   for (IndexDefinition& index : definition.indexes) index.is_invalid |= index.tree == TreeId{};
 }
 
+void verify_partition_keys(SchemaStatement& statement, const std::string& partition,
+                           const std::set<std::string>& key_names) {
+  const std::optional<TableRecord> record = find_table_record(statement.store, partition);
+  if (!record) return;  // A page is missing.
+  TableChange change = drop_columns(record->definition, {});
+  change.follows_parent = true;
+  for (ForeignKey& key : change.definition.foreign_keys) key.is_pending = key_names.contains(key.name);
+  apply_table_change(statement, *record, std::move(change));
+}
+
 }  // namespace
 
 bool is_partition_command(const PgQuery__AlterTableStmt& node) {
@@ -394,6 +405,7 @@ std::optional<TableChange> prepare_parent_change(TreeStore& store, const TableDe
 
 void change_partitions(SchemaStatement& statement, const TableDefinition& old_parent,
                        const TableChange& change) {
+  std::map<std::string, std::set<std::string>> postponed_keys;  // By partition.
   for (const std::string& name : list_partition_names(statement.store, old_parent)) {
     statement.context.add_cost(WorkMeter::kUnitCost);
     const std::optional<TableRecord> record = find_table_record(statement.store, name);
@@ -403,8 +415,16 @@ void change_partitions(SchemaStatement& statement, const TableDefinition& old_pa
       continue;
     TableChange partition_change = follow_parent_change(record->definition, old_parent, change, statement);
     partition_change.cascades = change.cascades;
+    partition_change.drops_primary_key |=
+        change.drops_primary_key && record->definition.partition->has_inherited_primary_key;
+    // A key to the parent reads all partitions, so they must all have their new columns first.
+    for (ForeignKey& key : partition_change.definition.foreign_keys) {
+      if (key.parent_table == old_parent.name && std::exchange(key.is_pending, false))
+        postponed_keys[name].insert(key.name);
+    }
     apply_table_change(statement, *record, std::move(partition_change));
   }
+  for (const auto& [name, key_names] : postponed_keys) verify_partition_keys(statement, name, key_names);
 }
 
 std::vector<std::string> list_referencing_tables(TreeStore& store, const TableDefinition& table) {

@@ -5,6 +5,7 @@
 
 #include "query/sql/access/access_catalog.h"
 #include "query/sql/access/access_list.h"
+#include "query/sql/routine/function_statements.h"
 #include "query/sql/types/record_codec.h"
 
 namespace redoguard::sql {
@@ -77,15 +78,9 @@ std::string format_function_arguments(SystemExecution& execution, const Function
 
 // The table whose row type the function returns, or nullptr.
 const SystemTable* find_result_table(SystemSchema& schema, const Overload& overload) {
-  const std::vector<FunctionParameter>& results = overload.record.results;
-  if (has_output_parameter(overload.record) || results.empty() || results[0].name.empty()) return nullptr;
   for (const ObjectName& dependency : overload.record.dependencies) {
-    const SystemTable* table =
-        dependency.kind == ObjectKind::kTable ? schema.find_table(dependency.name.get_key()) : nullptr;
-    if (table != nullptr &&
-        std::ranges::mismatch(results, table->columns, {}, &FunctionParameter::name, &Column::name).in1 ==
-            results.end())
-      return table;
+    if (dependency.kind == ObjectKind::kTable && returns_row_of(overload.record, dependency))
+      return schema.find_table(dependency.name.get_key());
   }
   return nullptr;
 }

@@ -102,7 +102,7 @@ std::optional<ChangeProgress> verify_rows(SchemaStatement& statement, const Tabl
 // Returns false if `key` has lost its parent key and the statement cascades. `key` has the new column
 // indexes.
 bool keeps_foreign_key(const TableDefinition& child, const ForeignKey& key, const TableChange& parent) {
-  if (!has_unique_key(parent.definition, key.parent_columns)) {
+  if (!parent.keeps_unique_key(key.parent_columns)) {
     if (parent.cascades) return false;
     throw SqlError(sqlstate::kDependentObjectsStillExist,
                    fmt::format("cannot drop a key of table {} because other objects depend on it",
@@ -125,7 +125,7 @@ void check_pending_child(const TableRecord& child, const TableDefinition& parent
   for (const TableDefinition* definition : list_definitions(child)) {
     for (const ForeignKey& key : definition->foreign_keys) {
       if (key.parent_table == parent.name &&
-          (change.needs_rewrite || !has_unique_key(change.definition, key.parent_columns)))
+          (change.needs_rewrite || !change.keeps_unique_key(key.parent_columns)))
         throw_pending_change(child.definition.name);
     }
   }
@@ -135,6 +135,7 @@ void check_pending_child(const TableRecord& child, const TableDefinition& parent
 bool update_foreign_keys(TreeStore& store, const TableDefinition& current, TableChange& change) {
   TableDefinition& definition = change.definition;
   std::erase_if(definition.foreign_keys, [&](const ForeignKey& key) {
+    if (std::ranges::count(change.added_foreign_keys, key.name) > 0) return false;
     if (key.parent_table == current.name) return !keeps_foreign_key(definition, key, change);
     if (const auto parent = change.needs_rewrite ? find_table_record(store, key.parent_table) : std::nullopt)
       check_foreign_key_types(definition, key, parent->definition);
@@ -170,8 +171,7 @@ void check_dependent_objects(SchemaStatement& statement, const TableDefinition& 
   const ObjectName table = current.get_object_name();
   if (!change.keeps_columns(current))
     check_no_dependent_objects(statement.store, table, "dropping, renaming or changing the type of a column");
-  if (!current.key_columns.empty() && change.definition.key_columns != current.key_columns)
-    drop_grouped_views(statement, table, change.cascades);
+  if (change.drops_primary_key) drop_grouped_views(statement, table, change.cascades);
 }
 
 void update_column_grants(TreeStore& store, const TableDefinition& current, const TableChange& change) {
@@ -282,7 +282,9 @@ uint64_t apply_table_change(SchemaStatement& statement, const TableRecord& old_r
   TreeStore& store = statement.store;
   const TableDefinition& current = old_record.definition;
   check_no_pending_change(old_record);
-  if (!change.needs_rewrite && encode_record(change.definition) == encode_record(current)) return 0;
+  if (!change.needs_rewrite && !change.drops_primary_key &&
+      encode_record(change.definition) == encode_record(current))
+    return 0;
   if (current.partition && !change.follows_parent) check_inherited_parts(store, current, change);
   check_dependent_objects(statement, current, change);
   update_column_grants(store, current, change);

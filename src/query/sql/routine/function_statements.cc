@@ -89,6 +89,12 @@ void read_parameters(SchemaStatement& statement, const PgQuery__CreateFunctionSt
   }
 }
 
+// Adds the columns of `table` that the results of `record` lack.
+void add_row_results(const TableDefinition& table, FunctionRecord& record) {
+  for (const ColumnDefinition& column : std::span(table.columns).subspan(record.results.size()))
+    record.results.push_back({column.name, column.type_oid, column.type_modifier});
+}
+
 void read_result(SchemaStatement& statement, const PgQuery__TypeName* type_name, FunctionRecord& record,
                  std::vector<ObjectName>& dependencies) {
   record.returns_set = type_name != nullptr && type_name->setof != 0;
@@ -109,9 +115,7 @@ void read_result(SchemaStatement& statement, const PgQuery__TypeName* type_name,
   if (!relation) return record.results.push_back(resolve_parameter(statement, *type_name, dependencies));
   if (relation->kind != ObjectKind::kTable) throw_unsupported("a function that returns a row of a view");
   dependencies.push_back(*relation);
-  const Table table = build_table(statement.catalog.get_table(*relation));
-  for (const Column& column : table.columns)
-    record.results.push_back({column.name, get_type_oid(column.type.id), column.type.modifier});
+  add_row_results(statement.catalog.get_table(*relation).definition, record);
 }
 
 void read_search_path(const PgQuery__VariableSetStmt& node, std::string_view statement_text,
@@ -310,6 +314,34 @@ std::vector<ObjectName> remove_overloads(SchemaStatement& statement, const std::
     store_overloads(statement.store, *object, overloads);
   }
   return emptied_names;
+}
+
+bool returns_row_of(const FunctionRecord& record, const ObjectName& table) {
+  return !record.results.empty() && !record.results[0].name.empty() &&
+         std::ranges::none_of(record.parameters, &FunctionParameter::is_output) &&
+         std::ranges::count(record.dependencies, table) > 0;
+}
+
+void extend_row_functions(TreeStore& store, const TableDefinition& table) {
+  const ObjectName name = table.get_object_name();
+  const std::vector<CatalogObject> objects = list_objects(store);
+  const auto has_dependent = [&objects](const ObjectName& function) {
+    return std::ranges::any_of(objects, [&function](const CatalogObject& other) {
+      return std::ranges::count(other.dependencies, function) > 0;
+    });
+  };
+  for (CatalogObject object : objects) {
+    // A view does not record how many results it has seen, so its functions keep theirs.
+    if (object.name.kind != ObjectKind::kFunction || std::ranges::count(object.dependencies, name) == 0 ||
+        has_dependent(object.name))
+      continue;
+    std::vector<FunctionRecord> overloads = decode_overloads(object);
+    for (FunctionRecord& record : overloads) {
+      if (returns_row_of(record, name) && record.results.size() < table.columns.size())
+        add_row_results(table, record);
+    }
+    store_overloads(store, object, overloads);
+  }
 }
 
 void drop_functions(SchemaStatement& statement, const PgQuery__DropStmt& node) {

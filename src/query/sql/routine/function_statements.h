@@ -9,6 +9,8 @@
 
 namespace redoguard::sql {
 
+struct FunctionRecord;
+
 // The fields of these two are part of the catalog format.
 struct ViewReference {
   QualifiedName written_name;
@@ -34,6 +36,9 @@ std::optional<Securable> resolve_function(SchemaStatement& statement, const PgQu
 // Removes each of `functions` whose name keeps another overload. Returns the other names, for drop_objects.
 [[nodiscard]] std::vector<ObjectName> remove_overloads(SchemaStatement& statement,
                                                        const std::set<Securable>& functions);
+[[nodiscard]] bool returns_row_of(const FunctionRecord& record, const ObjectName& table);
+// Gives the new columns of `table` to the functions that return its rows.
+void extend_row_functions(TreeStore& store, const TableDefinition& table);
 
 // In view_statements.cc.
 void create_view(SchemaStatement& statement, const PgQuery__ViewStmt& node);
