@@ -46,8 +46,8 @@ SlicedRun::Progress SlicedRun::run_slice() {
 void SlicedRun::count_work(size_t unit_count) {
   slice_work_count_ += unit_count;
   if (slice_work_count_ < writer_.settings.slice_work_count) return;
-  const uint64_t size =
-      memory_size_ + annotation_size_ + (transaction_.values ? transaction_.values->get_size() : 0);
+  const uint64_t size = memory_size_ + overlay_size_ + annotation_size_ +
+                        (transaction_.values ? transaction_.values->get_size() : 0);
   if (size > writer_.settings.max_run_memory_size) {
     fail_run(
         CommitOutcome::kTooLarge,
@@ -292,7 +292,9 @@ WriterPage* SlicedRun::acquire_page(PageId page_id, bool needs_content) {
 }
 
 bool SlicedRun::should_collect_missing_pages() const {
-  return request_count_ > kMinRequestCount + locked_pages_.size() / kLockedPagesPerRequest &&
+  // The new pages of an overlay are locked only when it ends.
+  const size_t page_count = locked_pages_.size() + overlay_size_ / kPageSize;
+  return request_count_ > kMinRequestCount + page_count / kLockedPagesPerRequest &&
          transaction_.run_count <= kMaxCollectingRunCount && !has_discarded_content_ && !first_part_scn_;
 }
 

@@ -65,6 +65,7 @@ class SlicedRun final : public WriterRun {
   }
   // Ends the slice if its work is done, and the run if it holds too much memory.
   void count_work(size_t unit_count) override;
+  void count_memory(int64_t size_delta) override { overlay_size_ += size_delta; }
   [[nodiscard]] size_t get_max_plain_leaf_count() const override {
     return writer_.settings.max_plain_leaf_count;
   }
@@ -137,7 +138,8 @@ class SlicedRun final : public WriterRun {
   // Copies, because other transactions change the pages in place.
   absl::flat_hash_map<PageId, std::unique_ptr<Page>> hints_;
 
-  uint64_t memory_size_ = 0;  // Of locks, pages, copies and hints.
+  uint64_t memory_size_ = 0;   // Of locks, pages, copies and hints.
+  uint64_t overlay_size_ = 0;  // From count_memory.
   uint32_t release_count_ = 1;
   uint64_t recent_size_ = 0;               // Of the pages and values that were used since the last release.
   std::vector<LockedPage*> recent_pages_;  // Used since the last release.

@@ -70,6 +70,8 @@ class RunControl {
   // One unit is a row operation, about 0.3 microseconds. The call may suspend the run, or end it with an
   // exception that must pass. Pointers to pages and values stay valid.
   virtual void count_work(size_t /*unit_count*/) {}
+  // Memory that an overlay of the run has taken or released. It counts towards the limits of the run.
+  virtual void count_memory(int64_t /*size_delta*/) {}
   // Allows pages and values to be dropped from memory. After a call that returns true, only pointers obtained
   // since the previous such call stay valid.
   virtual bool release_memory() { return false; }

@@ -47,6 +47,7 @@ class SavepointPages final : PageAccess, RunControl {
   [[nodiscard]] bool is_incomplete() const override { return base_->control.is_incomplete(); }
   [[nodiscard]] uint64_t generate_random() override { return base_->control.generate_random(); }
   void count_work(size_t unit_count) override { base_->control.count_work(unit_count); }
+  void count_memory(int64_t size_delta) override { base_->control.count_memory(size_delta); }
   bool release_memory() override { return base_->control.release_memory(); }
   [[nodiscard]] bool should_skip_optional_page(PageId page_id) override {
     return !pages_.contains(page_id) && base_->control.should_skip_optional_page(page_id);

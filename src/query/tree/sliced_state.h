@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "query/tree/tree_id.h"
+#include "query/tree/value_usage.h"
 
 namespace redoguard {
 
@@ -21,6 +21,7 @@ struct SlicedTreeState {
   // The run has taken an extent that is still free for other transactions, so a site may delete its pages.
   bool has_free_extent = false;
   absl::btree_map<uint64_t, size_t> wasted_leaf_hint_counts;  // By tree stamp; see bucket_hints.cc.
+  std::shared_ptr<ValueUsage> deferred_usage;  // Of the last deferred action that changes value counters.
 };
 
 [[nodiscard]] inline SlicedTreeState* find_sliced_state(const RunContext& run) {

@@ -42,7 +42,10 @@ class SnapshotPageAccess final : public PageAccess,
   [[nodiscard]] const RunContext& get_context() const { return context_; }
   // The merge of the vectors of all pages that were read; the argument of Engine::confirm_read.
   [[nodiscard]] const ScnVector& get_dependencies() const { return dependencies_; }
-  [[nodiscard]] size_t get_private_page_count() const { return private_pages_.size(); }
+  // Includes the argument of count_memory.
+  [[nodiscard]] size_t get_private_page_count() const {
+    return private_pages_.size() + overlay_size_ / kPageSize;
+  }
   [[nodiscard]] size_t get_shared_page_count() const { return recent_pages_.size() + older_pages_.size(); }
   // The pages for which the fetcher returned nullptr, in order of first use.
   [[nodiscard]] const std::vector<PageId>& get_missing_pages() const { return missing_pages_; }
@@ -56,6 +59,7 @@ class SnapshotPageAccess final : public PageAccess,
   void prefetch_pages(std::span<const PageId> page_ids) override;
   std::optional<ByteSpan> read_value(const ValueReference& reference) override;
   void prefetch_values(std::span<const ValueReference> references) override;
+  void count_memory(int64_t size_delta) override { overlay_size_ += size_delta; }
   bool release_memory() override;
   // The private pages are never stored, so a leak has no effect, whereas a fetch could fail.
   [[nodiscard]] bool should_skip_optional_page(PageId page_id) override {
@@ -90,6 +94,7 @@ class SnapshotPageAccess final : public PageAccess,
   absl::flat_hash_map<ValueReference, SharedBytes> recent_values_;
   absl::flat_hash_map<ValueReference, SharedBytes> older_values_;
   size_t recent_value_size_ = 0;
+  size_t overlay_size_ = 0;
   std::vector<ValueReference> missing_values_;
 };
 

@@ -5,6 +5,7 @@
 #include "query/tree/annotation.h"
 #include "query/tree/leaf_request.h"
 #include "query/tree/stored_value.h"
+#include "query/tree/subtransaction.h"
 #include "query/tree/testing/memory_pages.h"
 #include "query/tree/tree_cursor.h"
 
@@ -137,6 +138,25 @@ class TreePropertyTest : public testing::TestWithParam<uint64_t> {
     }
   }
 
+  // Commits each half of `operations` in a nested subtransaction, after a discarded one with all of them.
+  void apply_in_subtransactions(std::span<const Operation> operations, std::vector<RowList>& results) {
+    const RunContext& run = store_.get_run();
+    {
+      const Subtransaction discarded(run);
+      store_.attach_run(discarded.get_context());
+      for (const Operation& operation : operations) apply_to_tree(operation);
+      if (operations.size() == 3 && tree_ != kCatalogTree) store_.drop_tree(tree_);
+    }
+    Subtransaction subtransaction(run);
+    store_.attach_run(subtransaction.get_context());
+    const size_t direct_count = (operations.size() + 1) / 2;
+    for (const Operation& operation : operations.first(direct_count))
+      results.push_back(apply_to_tree(operation));
+    if (direct_count < operations.size()) apply_in_subtransactions(operations.subspan(direct_count), results);
+    subtransaction.commit_changes();
+    store_.attach_run(run);
+  }
+
   void apply_annotation(ByteSpan records) {
     ASSERT_TRUE(validate_records(records));
     const auto changes = decode_row_changes(take_record(records));
@@ -158,6 +178,7 @@ class TreePropertyTest : public testing::TestWithParam<uint64_t> {
       rows.reserve(operations.size());
       for (const Operation& operation : operations) rows.push_back({tree_, operation.key});
       if (operations.size() % 2 == 0 && request_leaves(pages_, rows) && pages_.is_incomplete()) return;
+      if (uses_subtransactions_) return apply_in_subtransactions(operations, actual_results);
       for (const Operation& operation : operations) {
         store_.set_leaf_hint(rows[actual_results.size()].leaf);
         actual_results.push_back(apply_to_tree(operation));
@@ -182,6 +203,20 @@ class TreePropertyTest : public testing::TestWithParam<uint64_t> {
     annotated_rows_.clear();
   }
 
+  void run_phases(int transaction_count) {
+    for (int phase = 0; phase < 8; ++phase) {
+      for (int transaction = 0; transaction < transaction_count; ++transaction) {
+        std::vector<Operation> operations(1 + draw_below(12));
+        for (Operation& operation : operations) operation = draw_operation(phase % 4 == 2);
+        ASSERT_NO_FATAL_FAILURE(run_operations(operations));
+      }
+      ASSERT_NO_FATAL_FAILURE(run_operations({{.kind = Operation::Kind::kScan, .limit = SIZE_MAX}}));
+      ASSERT_TRUE(annotated_rows_ == model_);
+      if (phase == 3 || phase == 6) replace_tree();
+    }
+  }
+
+  bool uses_subtransactions_ = false;
   std::mt19937_64 random_{GetParam()};
   MemoryPages pages_{{.stream_count = static_cast<StreamIndex>(1 + GetParam() % 5),
                       .has_outdated_hints = GetParam() % 3 != 0,
@@ -196,17 +231,11 @@ class TreePropertyTest : public testing::TestWithParam<uint64_t> {
   uint64_t ascending_number_ = 3000;
 };
 
-TEST_P(TreePropertyTest, MatchesOrderedMap) {
-  for (int phase = 0; phase < 8; ++phase) {
-    for (int transaction = 0; transaction < 250; ++transaction) {
-      std::vector<Operation> operations(1 + draw_below(12));
-      for (Operation& operation : operations) operation = draw_operation(phase % 4 == 2);
-      ASSERT_NO_FATAL_FAILURE(run_operations(operations));
-    }
-    ASSERT_NO_FATAL_FAILURE(run_operations({{.kind = Operation::Kind::kScan, .limit = SIZE_MAX}}));
-    ASSERT_TRUE(annotated_rows_ == model_);
-    if (phase == 3 || phase == 6) replace_tree();
-  }
+TEST_P(TreePropertyTest, MatchesOrderedMap) { run_phases(250); }
+
+TEST_P(TreePropertyTest, MatchesOrderedMapInSubtransactions) {
+  uses_subtransactions_ = true;
+  run_phases(25);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TreePropertyTest, testing::Range<uint64_t>(0, kPlainSeedCount));

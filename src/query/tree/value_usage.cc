@@ -7,6 +7,7 @@
 #include "query/tree/descent.h"
 #include "query/tree/page_allocator.h"
 #include "query/tree/restructuring.h"
+#include "query/tree/sliced_state.h"
 
 namespace redoguard {
 namespace {
@@ -125,24 +126,19 @@ void add_to_cache(const RunContext& run, const UsageKey& key, int64_t size) {
 }
 
 // The cache pages stay locked from a sliced run's first deferred change to its commit, so the changes are
-// summed and deferred as one action. That action owns them, and ends with the run.
+// summed and deferred as one action.
 ValueUsage& get_deferred_usage(const RunContext& run) {
-  struct DeferredUsage {
-    const RunControl* control = nullptr;  // Of the run that may still add to `usage`.
-    ValueUsage usage;
-  };
-  thread_local std::weak_ptr<DeferredUsage> last_deferred;
-  std::shared_ptr<DeferredUsage> deferred = last_deferred.lock();
-  if (deferred && deferred->control == &run.control) return deferred->usage;
-  last_deferred = deferred = std::make_shared<DeferredUsage>(DeferredUsage{&run.control});
-  run.control.defer_action(std::nullopt, [deferred](const RunContext& current) {
-    deferred->control = nullptr;
-    for (const auto& [key, size] : deferred->usage) {
+  std::shared_ptr<ValueUsage>& usage = provide_sliced_state(run).deferred_usage;
+  if (usage != nullptr) return *usage;
+  usage = std::make_shared<ValueUsage>();
+  run.control.defer_action(std::nullopt, [usage](const RunContext& current) {
+    provide_sliced_state(current).deferred_usage = nullptr;
+    for (const auto& [key, size] : *usage) {
       add_to_cache(current, key, size);
       current.control.count_work(1);
     }
   });
-  return deferred->usage;
+  return *usage;
 }
 
 // Release 0.7.0 formed buckets of counters. A key can be there several times, also outside the bounds of its

@@ -6,6 +6,7 @@
 #include "query/tree/descent.h"
 #include "query/tree/page_allocator.h"
 #include "query/tree/restructuring.h"
+#include "query/tree/subtransaction.h"
 #include "query/tree/testing/memory_pages.h"
 #include "query/tree/tree_store.h"
 
@@ -99,6 +100,24 @@ TEST(GranuleTest, GranulesPartitionAStream) {
     offset = granule.end;
   }
   EXPECT_LT(granule_count, 40'000);
+}
+
+TEST_F(ValueUsageTest, SlicedRunCountsOnlyCommittedSubtransactions) {
+  pages_.get_settings().is_sliced = true;
+  const TreeId tree = create_tree();
+  const std::vector<ValueReference> references = generate_references(9);
+  pages_.run_transaction(0, [&] {
+    for (size_t index = 0; index < references.size(); ++index) {
+      std::optional<Subtransaction> subtransaction;
+      if (index % 3 != 0) subtransaction.emplace(run_);
+      count_value_usage(subtransaction ? subtransaction->get_context() : run_, tree, references[index], 1);
+      if (index % 3 == 1) subtransaction->commit_changes();
+    }
+  });
+  for (size_t index = 0; index < references.size(); ++index) {
+    if (index % 3 != 2) add_value_usage(expected_, tree, references[index], 1);
+  }
+  EXPECT_EQ(read_all_windows().usage, expected_);
 }
 
 TEST_F(ValueUsageTest, CountsAValueInEachGranuleThatItSpans) {
