@@ -162,7 +162,15 @@ Expression Binder::bind_subscripts(const PgQuery__AIndirection& node) {
     if (selector->node_case != PG_QUERY__NODE__NODE_A_INDICES) throw_unsupported("a field selection");
     const PgQuery__AIndices& indices = *selector->a_indices;
     if (result.type.id == TypeId::kJsonb && indices.is_slice == 0) {
-      result = bind_binary_operator("->", std::move(result), *indices.uidx);
+      Expression key = bind_node(*indices.uidx);
+      if (!is_untyped(key.type.id) && !is_string_type(key.type.id) &&
+          !is_castable(key.type.id, TypeId::kInteger, CastContext::kImplicit)) {
+        throw_error(sqlstate::kDatatypeMismatch, "subscript type {} is not supported",
+                    get_type_name(key.type.id));
+      }
+      // Unlike the operator ->, a path ignores the type of its key.
+      key = coercer_.coerce_expression(std::move(key), {TypeId::kText}, CastContext::kExplicit);
+      result = make_function("jsonb_extract_path", make_list(std::move(result), std::move(key)));
       continue;
     }
     const Type type = result.type;

@@ -173,6 +173,30 @@ void CatalogBinder::adapt_elements(std::span<Expression> elements, Type leading_
   }
 }
 
+void CatalogBinder::adapt_for_output(Expression& value) {
+  const TypeId type = get_original_type(value.type);
+  if (get_element_type(type) < kRegclass || get_element_type(type) > kRegnamespace) return;
+  if (is_array_type(type)) throw_unsupported(fmt::format("the text form of {}", get_type_name(type)));
+  value.type = {type};
+  value = convert_expression(std::move(value), {kText}, CastContext::kExplicit);
+}
+
+void CatalogBinder::adapt_output_arguments(std::string_view name, std::span<Expression> arguments) {
+  constexpr auto kTextFunctions = std::to_array<std::string_view>(
+      {"concat", "concat_ws", "format", "quote_literal", "quote_nullable", "array_to_string"});
+  const bool makes_json = name.find("to_json") != std::string_view::npos ||
+                          (name.starts_with("json") &&
+                           (name.ends_with("_agg") || name.find("_build_") != std::string_view::npos));
+  if (!uses_catalog_ || (!makes_json && std::ranges::count(kTextFunctions, name) == 0)) return;
+  for (Expression& argument : arguments) {
+    // In JSON an OID is a string.
+    if ((makes_json && argument.type.id == kOid) ||
+        (!makes_json && name != "array_to_string" && is_vector_type(argument.type.id)))
+      argument = convert_expression(std::move(argument), {kText}, CastContext::kExplicit);
+    adapt_for_output(argument);
+  }
+}
+
 void CatalogBinder::truncate_operand(Expression& operand, TypeId type) {
   if (get_original_type(operand.type) == type) return;
   // A parameter keeps the base type.
@@ -373,6 +397,7 @@ Expression CatalogBinder::bind_system_function(const PgQuery__FuncCall& node) {
     arguments.push_back(bind_typed_node(*argument));
   if (name == "array_lower" || name == "array_upper")
     return make_array_bound(name == "array_upper", std::move(arguments));
+  adapt_output_arguments(name, arguments);
   Expression call = call_function(name, std::move(arguments));
   if (name == "current_schema" || name == "current_database") return mark_text_as_name(std::move(call));
   if (name != "format_type") return call;

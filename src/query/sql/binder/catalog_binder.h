@@ -32,6 +32,10 @@ class CatalogBinder : public Binder {
   // Unlike bind_node, it may return a type of the catalog.
   virtual Expression bind_typed_node(const Node& node);
   Expression convert_expression(Expression expression, Type target, CastContext context);
+  // Replaces a regclass, regtype or regnamespace, also a lowered one, by the name of its object.
+  void adapt_for_output(Expression& value);
+  // For the function or aggregate `name`, which may use the text form of any argument.
+  void adapt_output_arguments(std::string_view name, std::span<Expression> arguments);
   // The type of a column of UNION or VALUES, if one of `types` belongs to the catalog and they have one.
   [[nodiscard]] std::optional<TypeId> select_catalog_type(std::vector<TypeId> types) const;
   // Falls back to the functions of Binder.

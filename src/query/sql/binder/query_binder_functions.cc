@@ -186,6 +186,7 @@ Aggregate QueryBinder::bind_aggregate_call(const PgQuery__FuncCall& node, std::s
   }
   for (size_t index = 0; node.agg_within_group != 0 && index < aggregate.sort_keys.size(); ++index)
     arguments.insert(arguments.begin(), copy_expression(aggregate.sort_keys[index].value));
+  adapt_output_arguments(name, arguments);
   const TypeId argument_type = arguments.empty() ? TypeId::kUnknown : arguments[0].type.id;
   for (Expression& argument : arguments) argument = lower_expression(std::move(argument));
   aggregate.call = make_aggregate_call(coercer_, name, std::move(arguments));
@@ -302,6 +303,7 @@ void QueryBinder::bind_frame_offset(const Node& node, const WindowFrame& frame, 
   const TypeId key_type = key.type.id;
   const TypeId offset_type = is_datetime_type(key_type)  ? TypeId::kInterval
                              : is_integer_type(key_type) ? TypeId::kBigint
+                             : key_type == TypeId::kReal ? TypeId::kDouble
                                                          : key_type;
   bound.offset = lower_expression(bind_in_clause(node, "a frame offset", {}));
   if ((!is_number_type(offset_type) && offset_type != TypeId::kInterval) ||

@@ -197,7 +197,11 @@ class TemplateReader {
         throw_unsupported_field(item);
       const bool precedes_digits =
           next_item != nullptr && next_item->field != nullptr && next_item->field->digit_count > 0;
-      read_number(item, precedes_digits && !item.has_fill_mode ? item.field->digit_count : 9);
+      const bool has_fixed_width = precedes_digits && !item.has_fill_mode;
+      if (has_fixed_width &&
+          std::min(rest_.find_first_not_of(kDigits), rest_.size()) < item.field->digit_count)
+        throw_invalid_field(item);
+      read_number(item, has_fixed_width ? item.field->digit_count : 9);
     }
   }
 
