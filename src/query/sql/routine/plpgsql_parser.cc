@@ -195,6 +195,7 @@ class PlpgsqlParser {
       if (name.back().is_identifier() && (name.size() == 1 || (name.size() == 3 && name[1].text == ".")) &&
           !is_builtin_type(step.sql->text)) {
         step.fallback_sql = builder_.make_sql("SELECT * FROM " + text);
+        step.text = text;
         variable.is_record = true;
       }
     }
@@ -226,6 +227,7 @@ class PlpgsqlParser {
     const VariableReference target{builder_.routine.variables.size()};
     steps.back().targets = {target};
     if (accept_word(":=") || accept_word("=") || accept_word("default")) {
+      steps.back().has_default = true;
       steps.push_back(parse_assigned_value(target));
     } else if (variable.is_not_null) {
       throw_error(sqlstate::kNullValueNotAllowed,
@@ -239,12 +241,16 @@ class PlpgsqlParser {
     RoutineBranch handler;
     do {
       const std::string name = take_identifier();
-      handler.error_codes.push_back(name == "others"     ? ""
-                                    : name == "sqlstate" ? take_string_literal()
-                                                         : get_condition_code(name));
+      if (name == "others" || name == "sqlstate") {
+        handler.error_codes.push_back(name == "others" ? "" : take_string_literal());
+      } else {
+        std::ranges::move(list_condition_codes(name), std::back_inserter(handler.error_codes));
+      }
     } while (accept_word("or"));
     require_word("then");
+    ++handler_depth_;
     handler.steps = parse_steps();
+    --handler_depth_;
     return handler;
   }
 
@@ -257,9 +263,7 @@ class PlpgsqlParser {
       while (!is_next({"begin", "declare"})) parse_declaration(label, block.steps);
     }
     require_word("begin");
-    const size_t write_count = builder_.write_count;
     RoutineStep inner{.depth = block.depth, .steps = parse_steps()};
-    inner.may_write = builder_.write_count > write_count;
     if (accept_word("exception")) {
       builder_.add_alias("sqlstate", builder_.routine.get_variable_index(Routine::kErrorCode), label);
       builder_.add_alias("sqlerrm", builder_.routine.get_variable_index(Routine::kErrorMessage), label);
@@ -368,15 +372,22 @@ class PlpgsqlParser {
     return {.kind = StepKind::kRaise, .text = std::move(message), .error_code = std::string(code)};
   }
 
+  // Adds a step that assigns `expression` to a new variable, and returns the quoted name of that.
+  std::string evaluate_once(const std::string& expression, RoutineStep& block) {
+    const std::string name = fmt::format("expression {}", position_);
+    block.steps.push_back({.kind = StepKind::kAssign,
+                           .sql = make_expression(expression),
+                           .targets = {builder_.declare_variable({name})}});
+    return '"' + name + '"';
+  }
+
+  static RoutineStep make_conditional(RoutineSql condition, RoutineStep step) {
+    return {.kind = StepKind::kIf, .branches = {{std::move(condition), {}, {std::move(step)}}}};
+  }
+
   RoutineStep parse_case() {
     RoutineStep block{.depth = SIZE_MAX};
-    std::string subject;
-    if (!is_next({"when"})) {
-      const VariableReference target = builder_.declare_variable({fmt::format("case subject {}", position_)});
-      subject = fmt::format("\"case subject {}\" IN ", position_);
-      block.steps.push_back(
-          {.kind = StepKind::kAssign, .sql = make_expression(take_text({"when"})), .targets = {target}});
-    }
+    const std::string subject = is_next({"when"}) ? "" : evaluate_once(take_text({"when"}), block) + " IN ";
     RoutineStep step{StepKind::kIf};
     while (accept_word("when")) {
       RoutineSql condition = make_expression(fmt::format("{}({})", subject, take_text({"then"})));
@@ -416,6 +427,7 @@ class PlpgsqlParser {
 
   RoutineStep parse_loop(const std::string& label) {
     const size_t name_count = builder_.get_name_count();
+    RoutineStep block{.depth = SIZE_MAX};
     RoutineStep step{StepKind::kLoop, labels_.size()};
     if (accept_word("while")) {
       step.sql = make_expression(take_text({"loop"}));
@@ -427,7 +439,11 @@ class PlpgsqlParser {
       step.targets = {take_target()};
       require_word("in");
       require_word("array");
-      step.sql = make_expression(fmt::format("unnest({})", take_text({"loop"})));
+      const std::string array = evaluate_once(take_text({"loop"}), block);
+      block.steps.push_back(make_conditional(
+          make_expression(array + " IS NULL"),
+          make_error(sqlstate::kNullValueNotAllowed, "FOREACH expression must not be null")));
+      step.sql = make_expression(fmt::format("unnest({})", array));
     }
     require_word("loop");
     labels_.push_back({label, true});
@@ -437,7 +453,9 @@ class PlpgsqlParser {
     require_word("loop");
     if (!label.empty()) accept_word(label);
     builder_.remove_names(name_count);
-    return step;
+    if (block.steps.empty()) return step;
+    block.steps.push_back(std::move(step));
+    return block;
   }
 
   RoutineStep parse_jump() {
@@ -450,7 +468,7 @@ class PlpgsqlParser {
       throw_error(sqlstate::kSyntaxError, "EXIT or CONTINUE has no enclosing loop or label");
     jump.target_depth = labels_.rend() - target - 1;
     if (!accept_word("when")) return jump;
-    return {.kind = StepKind::kIf, .branches = {{make_expression(take_text({";"})), {}, {std::move(jump)}}}};
+    return make_conditional(make_expression(take_text({";"})), std::move(jump));
   }
 
   RoutineStep parse_return() {
@@ -473,16 +491,19 @@ class PlpgsqlParser {
   RoutineStep parse_raise() {
     if (is_next({";"})) return {StepKind::kReraise};
     RoutineStep step = make_error(sqlstate::kRaiseException, "");
-    const bool is_hidden = is_next({"debug", "log"});
-    if (is_hidden || is_next({"info", "notice", "warning"})) step.error_code.clear();
+    step.is_hidden = is_next({"debug", "log"});
+    if (step.is_hidden || is_next({"info", "notice", "warning"})) step.error_code.clear();
     if (step.error_code.empty() || is_next({"exception"})) ++position_;
     std::vector<std::string> values;
+    std::vector<std::string> used_options;
     if (position_ < tokens_.size() && tokens_[position_].kind == TokenKind::kWord && !is_next({"using"})) {
       step.text = take_identifier();
       const std::string code =
-          step.text == "sqlstate" ? step.text = take_string_literal() : get_condition_code(step.text);
+          step.text == "sqlstate" ? step.text = take_string_literal() : list_condition_codes(step.text)[0];
       if (!step.error_code.empty()) step.error_code = code;
+      used_options.emplace_back("errcode");
     } else if (!is_next({"using"})) {
+      used_options.emplace_back("message");
       step.text = take_string_literal();
       while (accept_word(",")) values.push_back(take_text({",", ";", "using"}));
     }
@@ -492,28 +513,35 @@ class PlpgsqlParser {
     if (placeholder_count != values.size())
       throw_error(sqlstate::kSyntaxError, "too {} parameters specified for RAISE",
                   placeholder_count < values.size() ? "many" : "few");
+    std::string repeated_option;
     for (bool has_option = accept_word("using"); has_option; has_option = accept_word(",")) {
-      step.options.push_back(take_identifier());
+      const std::string& option = step.options.emplace_back(take_identifier());
+      if (std::ranges::count(used_options, option) != 0) repeated_option = option;
+      used_options.push_back(option);
       if (!accept_word(":=")) require_word("=");
       values.push_back(take_text({",", ";"}));
     }
+    if (!repeated_option.empty())
+      return make_error(sqlstate::kSyntaxError, "RAISE option already specified: " + repeated_option);
     if (!values.empty()) step.sql = make_expression(fmt::to_string(fmt::join(values, ", ")));
-    return is_hidden ? RoutineStep{.depth = SIZE_MAX} : step;
+    return step;
   }
 
   RoutineStep parse_assertion() {
-    RoutineSql condition = make_expression(fmt::format("({}) IS NOT TRUE", take_text({",", ";"})));
+    RoutineSql condition = make_expression(fmt::format("({})::boolean IS NOT TRUE", take_text({",", ";"})));
     RoutineStep failure = make_error(sqlstate::kAssertFailure, "assertion failed");
     if (accept_word(",")) {
-      failure.options = {"message"};
       failure.sql = make_expression(take_text({";"}));
+      failure.options = {"assertion"};
     }
-    return {.kind = StepKind::kIf, .branches = {{std::move(condition), {}, {std::move(failure)}}}};
+    return make_conditional(std::move(condition), std::move(failure));
   }
 
   RoutineStep parse_diagnostics() {
-    if (!accept_word("stacked")) accept_word("current");
+    const bool is_stacked = accept_word("stacked");
+    if (!is_stacked) accept_word("current");
     require_word("diagnostics");
+    bool needs_handler = false;
     RoutineStep block{.depth = SIZE_MAX};
     do {
       VariableReference target = take_target();
@@ -521,6 +549,7 @@ class PlpgsqlParser {
       const std::string item = take_identifier();
       if (item != "row_count" && item != "returned_sqlstate" && item != "message_text")
         throw_unsupported(fmt::format("the diagnostics item {}", item));
+      needs_handler |= is_stacked && item != "row_count";
       VariableReference source = builder_.get_fixed_variable(item == "row_count"      ? Routine::kRowCount
                                                              : item == "message_text" ? Routine::kErrorMessage
                                                                                       : Routine::kErrorCode);
@@ -528,6 +557,8 @@ class PlpgsqlParser {
                              .sql = RoutineSql{"SELECT $1", {source}, builder_.routine.sql_count++},
                              .targets = {std::move(target)}});
     } while (accept_word(","));
+    if (needs_handler && handler_depth_ == 0)
+      return make_error("0Z002", "GET STACKED DIAGNOSTICS cannot be used outside an exception handler");
     return block;
   }
 
@@ -537,6 +568,7 @@ class PlpgsqlParser {
   size_t position_ = 0;
   std::vector<Label> labels_;  // Of the enclosing blocks and loops.
   size_t step_depth_ = 0;
+  size_t handler_depth_ = 0;
 };
 
 }  // namespace

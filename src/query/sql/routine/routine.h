@@ -62,7 +62,7 @@ struct RoutineStep {
   std::vector<VariableReference> targets;
   std::vector<RoutineStep> steps;
   std::vector<RoutineBranch> branches;
-  std::string text;
+  std::string text;  // Of kDeclare, the name of a type that is not built in.
   std::vector<std::string> options;
   std::string error_code;      // Of kRaise. Empty for a notice.
   bool is_dynamic = false;     // EXECUTE: `sql` gives the text of the statement, and then its parameters.
@@ -70,7 +70,8 @@ struct RoutineStep {
   bool discards_rows = false;  // PERFORM, and the statements of an SQL function.
   bool is_reverse = false;     // Of kRangeLoop.
   bool is_foreach = false;     // Of kQueryLoop.
-  bool may_write = false;      // Of kBlock.
+  bool is_hidden = false;      // Of kRaise: DEBUG or LOG.
+  bool has_default = false;    // Of kDeclare.
 };
 
 struct RoutineVariable {
@@ -115,7 +116,11 @@ struct RoutineSignature {
 [[nodiscard]] Routine parse_routine(std::string_view body, std::string_view language,
                                     const RoutineSignature& signature);
 
-// The SQLSTATE of a condition such as unique_violation. Throws 42704.
-[[nodiscard]] std::string get_condition_code(std::string_view name);
+[[nodiscard]] inline bool is_error_code(std::string_view text) {
+  return text.size() == 5 &&
+         text.find_first_not_of("0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ") == std::string_view::npos;
+}
+// The SQLSTATEs of a condition such as unique_violation. RAISE uses the first. Throws 42704.
+[[nodiscard]] std::vector<std::string> list_condition_codes(std::string_view name);
 
 }  // namespace redoguard::sql

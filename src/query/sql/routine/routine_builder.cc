@@ -90,10 +90,7 @@ std::optional<VariableReference> RoutineBuilder::find_variable(std::span<const s
   return std::nullopt;
 }
 
-void RoutineBuilder::add_effect(CallEffect effect) {
-  routine.effect = std::max(routine.effect, effect);
-  if (effect >= CallEffect::kWrites) ++write_count;
-}
+void RoutineBuilder::add_effect(CallEffect effect) { routine.effect = std::max(routine.effect, effect); }
 
 void RoutineBuilder::add_statement_effect(const Node& root) {
   switch (root.node_case) {
@@ -128,7 +125,6 @@ RoutineSql RoutineBuilder::make_sql(std::string text) {
     } else if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && may_be_stored_function(*node.func_call)) {
       routine.called_functions.push_back(
           get_qualified_name({node.func_call->funcname, node.func_call->n_funcname}));
-      ++write_count;
     } else if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
       std::vector<std::string> parts;
       for (const Node* field : NodeList(node.column_ref->fields, node.column_ref->n_fields))

@@ -25,7 +25,6 @@ class RoutineBuilder {
   void add_effect(CallEffect effect);
 
   Routine routine;
-  size_t write_count = 0;  // Of the statements so far that may write.
 
  private:
   struct VisibleName {

@@ -1,7 +1,10 @@
 #include "query/sql/routine/routine_frame.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
+#include "query/sql/executor/deferred_check.h"
 #include "query/sql/executor/query_state.h"
 #include "query/sql/table/partition_bounds.h"
 #include "query/sql/types/array.h"
@@ -192,14 +195,41 @@ RoutineFrame::RoutineFrame(Execution& caller, const StoredFunction& function,
     RoutineField& field = variable.fields.emplace_back();
     field.type = parameter.get_type();
     if (parameter.is_input) field.value = std::exchange(arguments, arguments.subspan(1)).front();
+    if (parameter.user_type) add_domain(index - 1, 0, *parameter.user_type);
   }
   set_variable(routine_.get_variable_index(Routine::kFound), TypeId::kBoolean, Value::make_boolean(false));
   set_variable(routine_.get_variable_index(Routine::kRowCount), TypeId::kBigint, Value::make_integer(0));
   RoutineValue& result = get_variable(Routine::kResult);
   result.has_fixed_types = true;
   result.fields.reserve(function.record.results.size());
-  for (const FunctionParameter& column : function.record.results)
+  for (const FunctionParameter& column : function.record.results) {
     result.fields.push_back({column.name, column.get_type()});
+    // The caller checks a single value.
+    if (column.user_type && function.record.returns_set)
+      add_domain(routine_.get_variable_index(Routine::kResult), result.fields.size() - 1, *column.user_type);
+  }
+}
+
+void RoutineFrame::run_atomically(absl::FunctionRef<void()> function) {
+  AtomicBlock block{atomic_block_};
+  std::vector<DeferredCheck>* const checks = context.deferred_checks;
+  size_t kept_check_count = checks != nullptr ? checks->size() : 0;
+  const absl::Cleanup end_block = [&] {
+    atomic_block_ = block.outer_block;
+    if (block.subtransaction != nullptr) run = &block.subtransaction->get_base();
+    if (checks != nullptr && checks->size() > kept_check_count) checks->resize(kept_check_count);
+  };
+  atomic_block_ = &block;
+  function();
+  if (block.subtransaction != nullptr) block.subtransaction->commit_changes();
+  kept_check_count = SIZE_MAX;
+}
+
+void RoutineFrame::start_subtransactions(AtomicBlock* block) {
+  if (block == nullptr || block->subtransaction != nullptr) return;
+  start_subtransactions(block->outer_block);
+  block->subtransaction = std::make_unique<Subtransaction>(*run);
+  run = &block->subtransaction->get_context();
 }
 
 RoutineField* RoutineFrame::find_field(const VariableReference& reference) {
@@ -207,6 +237,13 @@ RoutineField* RoutineFrame::find_field(const VariableReference& reference) {
   if (reference.field.empty() && !fields.empty() && fields[0].name.empty()) return fields.data();
   const auto field = std::ranges::find(fields, reference.field, &RoutineField::name);
   return field == fields.end() ? nullptr : &*field;
+}
+
+RoutineField& RoutineFrame::get_field(const VariableReference& reference) {
+  RoutineField* field = find_field(reference);
+  if (field == nullptr)
+    throw_error(sqlstate::kUndefinedColumn, "record has no field \"{}\"", reference.field);
+  return *field;
 }
 
 PlanPointer RoutineFrame::make_plan(const std::string& text, RoutineBindings bindings) {
@@ -332,6 +369,10 @@ void RoutineFrame::check_permission(const Plan& plan) const {
 uint64_t RoutineFrame::run_sql(const PreparedSql& prepared, RowVisitor visit_row) {
   check_permission(*prepared.plan);
   caller_.add_cost(2 * WorkMeter::kUnitCost);
+  // A view can hide that a function writes.
+  if (atomic_block_ != nullptr && root_plan_.kind != StatementKind::kSelect &&
+      (prepared.plan->kind != StatementKind::kSelect || prepared.plan->calls_stored_function))
+    start_subtransactions(atomic_block_);
   if (has_own_write(*prepared.plan)) {
     for (const Execution* execution = &caller_; execution != nullptr; execution = execution->caller)
       ++execution->query->nested_write_count;
@@ -363,11 +404,14 @@ RoutineFrame::Row RoutineFrame::evaluate_sql(const RoutineSql& sql, std::span<co
 
 RoutineFrame::Row RoutineFrame::fetch_only_row(const PreparedSql& prepared) {
   std::optional<Row> row;
-  run_sql(prepared, [&](std::span<const Value> values) {
+  const uint64_t row_count = run_sql(prepared, [&](std::span<const Value> values) {
     if (row) throw_error(sqlstate::kCardinalityViolation, "query returned more than one row");
     row = make_row(*prepared.plan, values, false);
     return true;
   });
+  // PostgreSQL runs such an expression as a query.
+  if (!prepared.plan->body->tables.empty())
+    get_variable(Routine::kRowCount).fields[0].value = Value::make_integer(static_cast<int64_t>(row_count));
   return row ? std::move(*row) : make_row(*prepared.plan, {}, false);
 }
 
@@ -379,7 +423,7 @@ RoutineFrame::Row RoutineFrame::convert_row(const RoutineSql& assignment, Row ro
                            return field.type == type || (field.type.id == type.id && type.modifier < 0);
                          }))
     return row;
-  RoutineSql conversion{"SELECT ", {}, assignment.index};
+  RoutineSql conversion{"SELECT ", {}, routine_.sql_count + assignment.index};
   PreparedSql prepared;
   TypeList all_types;
   for (const RoutineField& field : std::span(row).first(count)) {
@@ -403,10 +447,7 @@ RoutineFrame::TypeList RoutineFrame::list_target_types(std::span<const VariableR
   for (const VariableReference& target : targets) {
     const RoutineValue& variable = variables[target.variable_index];
     if (!target.field.empty()) {
-      const RoutineField* field = find_field(target);
-      if (field == nullptr)
-        throw_error(sqlstate::kUndefinedColumn, "record has no field \"{}\"", target.field);
-      types.push_back(field->type);
+      types.push_back(get_field(target).type);
     } else if (variable.has_fixed_types) {
       for (const RoutineField& field : variable.fields) types.push_back(field.type);
     }
@@ -418,28 +459,41 @@ void RoutineFrame::assign_row(std::span<const VariableReference> targets, Row ro
   size_t position = 0;
   bool has_large_value = false;
   for (const RoutineField& field : row) has_large_value |= field.value.get_size() >= 4 * kKibibyte;
-  const auto assign_field = [&](RoutineField& field) {
-    field.value = position < row.size() ? row[position].value : Value();
-    field.storage = position < row.size() ? std::move(row[position].storage) : nullptr;
-    ++position;
-  };
   for (const VariableReference& target : targets) {
     RoutineValue& variable = variables[target.variable_index];
     const RoutineVariable& declaration = routine_.variables[target.variable_index];
-    variable.has_row = true;
-    if (!target.field.empty()) {
-      if (RoutineField* field = find_field(target)) assign_field(*field);
-    } else if (variable.has_fixed_types) {
-      std::ranges::for_each(variable.fields, assign_field);
+    if (!target.field.empty() || variable.has_fixed_types) {
+      const std::span<RoutineField> fields =
+          target.field.empty() ? std::span(variable.fields) : std::span(&get_field(target), 1);
+      if (row.size() < position + fields.size()) row.resize(position + fields.size());
+      const std::span values = std::span(row).subspan(position, fields.size());
+      position += fields.size();
+      if (declaration.is_not_null || !domain_checks_.empty()) check_assignment(target, fields, values);
+      for (size_t index = 0; index < fields.size(); ++index) {
+        fields[index].value = values[index].value;
+        fields[index].storage = std::move(values[index].storage);
+      }
     } else {
       variable.fields = std::exchange(row, {});
       if (!declaration.is_record && !variable.fields.empty()) variable.fields[0].name.clear();
     }
-    if (declaration.is_not_null && !variable.fields.empty() && variable.fields[0].value.is_null())
-      throw_error(sqlstate::kNullValueNotAllowed,
-                  "null value cannot be assigned to variable \"{}\" declared NOT NULL", declaration.name);
+    variable.has_row = true;
   }
   if (has_large_value) charge_variables();
+}
+
+void RoutineFrame::check_assignment(const VariableReference& target, std::span<const RoutineField> fields,
+                                    std::span<const RoutineField> values) {
+  const RoutineVariable& declaration = routine_.variables[target.variable_index];
+  const bool is_null = std::ranges::all_of(values, &Value::is_null, &RoutineField::value);
+  // A record without a row has no fields to check.
+  if (!is_null || fields.size() == 1) {
+    for (size_t index = 0; index < fields.size(); ++index)
+      check_domain(target.variable_index, fields[index], values[index].value);
+  }
+  if (declaration.is_not_null && is_null && target.field.empty())
+    throw_error(sqlstate::kNullValueNotAllowed,
+                "null value cannot be assigned to variable \"{}\" declared NOT NULL", declaration.name);
 }
 
 void RoutineFrame::set_trigger_variables(const TriggerCall& call) {

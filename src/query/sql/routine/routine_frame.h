@@ -5,6 +5,7 @@
 #include "common/base/memory_budget.h"
 #include "query/sql/executor/execution.h"
 #include "query/sql/routine/routine_cache.h"
+#include "query/tree/subtransaction.h"
 
 namespace redoguard::sql {
 
@@ -66,6 +67,8 @@ class RoutineFrame {
   [[nodiscard]] TypeList list_target_types(std::span<const VariableReference> targets);
   // The values of `row` have those types.
   void assign_row(std::span<const VariableReference> targets, Row row);
+  // For a variable that has just received the types of `plan`.
+  void declare_domains(const RoutineStep& declaration, const Plan& plan);
   // The rows of `call` must outlive the frame.
   void set_trigger_variables(const TriggerCall& call);
   void set_variable(size_t index, TypeId type, Value value);
@@ -73,13 +76,41 @@ class RoutineFrame {
     return variables[routine_.get_variable_index(variable)];
   }
 
+  // Undoes the writes of `function` if that throws.
+  void run_atomically(absl::FunctionRef<void()> function);
+
   std::vector<RoutineValue> variables;
-  const RunContext* run;  // That of the caller, or an overlay of it.
+  const RunContext* run;  // That of the caller, or of a subtransaction.
   ExecutionContext context;
 
  private:
+  // A running call of run_atomically.
+  struct AtomicBlock {
+    AtomicBlock* outer_block;
+    std::unique_ptr<Subtransaction> subtransaction;  // From its first statement that may write on.
+  };
+
+  struct DomainCheck {
+    size_t variable_index;
+    size_t field_index;
+    RoutineSql sql;  // Casts $1 to the domain.
+  };
+
+  void start_subtransactions(AtomicBlock* block);
+  void add_domain_check(size_t variable_index, size_t field_index, std::string statement);
+  // `type_name` is an enum or a domain.
+  void add_domain(size_t variable_index, size_t field_index, const QualifiedName& type_name);
+  // `plan` selects columns of one table.
+  void add_column_domains(size_t variable_index, const Plan& plan);
+  [[nodiscard]] const DomainCheck* find_domain_check(size_t variable_index, const RoutineField& field) const;
+  // Throws unless `field` may become `value`.
+  void check_domain(size_t variable_index, const RoutineField& field, Value value);
   // nullptr for a whole record, or for a field that it lacks.
   [[nodiscard]] RoutineField* find_field(const VariableReference& reference);
+  [[nodiscard]] RoutineField& get_field(const VariableReference& reference);
+  // Throws unless `fields`, which `target` names, may get `values`.
+  void check_assignment(const VariableReference& target, std::span<const RoutineField> fields,
+                        std::span<const RoutineField> values);
   [[nodiscard]] PlanPointer make_plan(const std::string& text, RoutineBindings bindings);
   // Adds the parameters of the records that `sql` uses as a whole.
   [[nodiscard]] std::vector<RoutineBindings::Record> append_whole_records(const RoutineSql& sql,
@@ -100,6 +131,8 @@ class RoutineFrame {
   const Plan& root_plan_;
   RoutineCache& cache_;
   const Table* trigger_table_ = nullptr;
+  AtomicBlock* atomic_block_ = nullptr;  // The innermost one.
+  std::vector<DomainCheck> domain_checks_;
   MemoryCharge charge_{get_work_memory_budget()};
 };
 

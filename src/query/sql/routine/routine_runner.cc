@@ -7,8 +7,6 @@
 #include "query/sql/executor/query_state.h"
 #include "query/sql/routine/routine_frame.h"
 #include "query/sql/types/value_codec.h"
-#include "query/tree/restructuring.h"
-#include "query/tree/savepoint_pages.h"
 
 namespace redoguard::sql {
 namespace {
@@ -22,12 +20,15 @@ struct Jump {
 };
 
 // An error that another execution of the statement would not repeat must not decide its result.
-// LockDecisions repeats that of NOWAIT.
+// LockDecisions repeats that of NOWAIT, and StatementSequences that of currval. A construct that is not
+// supported might not fail in PostgreSQL.
 bool matches_handler(const RoutineBranch& handler, const SqlError& error) {
-  if (!error.is_data_dependent() && error.code != sqlstate::kLockNotAvailable) return false;
+  if ((!error.is_data_dependent() && error.code != sqlstate::kLockNotAvailable &&
+       error.code != sqlstate::kObjectNotInPrerequisiteState) ||
+      (error.code == sqlstate::kFeatureNotSupported && !error.is_raised))
+    return false;
   return std::ranges::any_of(handler.error_codes, [&](const std::string& code) {
-    if (code.empty())
-      return error.code != sqlstate::kAssertFailure && error.code != sqlstate::kFeatureNotSupported;
+    if (code.empty()) return error.code != sqlstate::kAssertFailure;
     return code == error.code || (code.ends_with("000") && error.code.starts_with(code.substr(0, 2)));
   });
 }
@@ -37,6 +38,16 @@ size_t count_prefetched_rows(size_t fetch_count) {
   constexpr size_t kFirstBatchSize = 10;
   constexpr size_t kBatchSize = 50;
   return kFirstBatchSize + (fetch_count + kBatchSize - kFirstBatchSize - 1) / kBatchSize * kBatchSize;
+}
+
+bool is_utility_statement(const Plan& plan) {
+  const PlanBody& body = *plan.body;
+  return std::holds_alternative<SchemaPlan>(body.operation) || body.created_table || body.is_anonymous_block;
+}
+
+// Whether a value of `type` is one of `target` without a conversion.
+bool is_subtype(Type type, Type target) {
+  return type == target || (type.id == target.id && target.modifier < 0);
 }
 
 class RoutineRunner {
@@ -85,12 +96,7 @@ class RoutineRunner {
       std::ranges::transform(frame_.get_variable(Routine::kResult).fields, std::back_inserter(values),
                              &RoutineField::value);
     if (values.empty()) values.push_back(Value::make_bytes(""));  // void.
-    emit_row(values);
-  }
-
-  void emit_row(std::span<const Value> values) {
-    if (trial_rows_ == nullptr) return write_row_(values);
-    buffer_row(values, *trial_rows_);
+    write_row_(values);
   }
 
   void buffer_row(std::span<const Value> values, RowBuffer& rows) {
@@ -205,6 +211,7 @@ class RoutineRunner {
       is_record = !capture_error([&] { plan = frame_.prepare_sql(*step.fallback_sql).plan; });
     if (plan == nullptr) throw std::move(*error);
     variable = {RoutineFrame::make_row(*plan, {}, is_record), true};
+    frame_.declare_domains(step, *plan);
   }
 
   [[nodiscard]] bool is_scalar(const VariableReference& target) const {
@@ -242,6 +249,7 @@ class RoutineRunner {
       return function_.record.is_trigger && type.modifier >= 0 ? field.type == type
                                                                : field.type.id == type.id;
     };
+    if (is_result && types.size() == 1 && row.size() > 1) throw_unsupported("returning a record as a scalar");
     if (is_result && !types.empty() && !row.empty() && !std::ranges::equal(row, types, has_type))
       throw_error(sqlstate::kDatatypeMismatch, "the record \"{}\" does not have the types of its target",
                   source->written_name);
@@ -258,43 +266,66 @@ class RoutineRunner {
     return frame_.prepare_dynamic_sql(dynamic_values, result_types);
   }
 
+  // Of the targets of INTO or FOR.
+  RoutineFrame::TypeList list_row_types(const RoutineStep& step) {
+    if (step.targets.size() > 1 &&
+        !std::ranges::all_of(step.targets,
+                             [this](const VariableReference& target) { return is_scalar(target); }))
+      throw_error(sqlstate::kSyntaxError, "record variable cannot be part of multiple-item INTO list");
+    return frame_.list_target_types(step.targets);
+  }
+
   void run_query(const RoutineStep& step) {
     RoutineFrame::Row dynamic_values;
-    const PreparedSql prepared = prepare_query(step, frame_.list_target_types(step.targets), dynamic_values);
+    const RoutineFrame::TypeList types = list_row_types(step);
+    // EXECUTE computes all rows, and converts only the first.
+    const PreparedSql prepared =
+        prepare_query(step, step.is_dynamic ? std::span<const Type>() : types, dynamic_values);
     const Plan& plan = *prepared.plan;
     const bool has_targets = !step.targets.empty();
     if (plan.returns_rows && !has_targets && !step.discards_rows)
       throw_error(sqlstate::kSyntaxError, "query has no destination for result data");
     if (!plan.returns_rows && has_targets)
       throw_error(sqlstate::kSyntaxError, "INTO used with a command that cannot return data");
-    const bool allows_one_row =
-        step.is_strict || (!step.is_dynamic && !std::holds_alternative<QueryPlan>(plan.body->operation));
+    const bool is_query = std::holds_alternative<QueryPlan>(plan.body->operation);
+    const bool allows_one_row = step.is_strict || (!step.is_dynamic && !is_query);
     std::optional<RoutineFrame::Row> row;
+    size_t visited_count = 0;
     uint64_t row_count = frame_.run_sql(prepared, [&](std::span<const Value> values) {
       if (!has_targets) return true;
-      if (row && allows_one_row)
-        throw_raised_error(sqlstate::kTooManyRows, "query returned more than one row");
-      if (!row) row = RoutineFrame::make_row(plan, values, frame_.takes_field_names(step.targets));
-      return allows_one_row || step.is_dynamic;  // EXECUTE runs its query to the end.
+      if (++visited_count == 1)
+        row = RoutineFrame::make_row(plan, values, frame_.takes_field_names(step.targets));
+      return (allows_one_row && visited_count == 1) || step.is_dynamic;  // EXECUTE runs its query to the end.
     });
-    if (!row && step.is_strict) throw_raised_error(sqlstate::kNoDataFound, "query returned no rows");
-    if (has_targets) {
-      if (!step.is_dynamic) row_count = row ? 1 : 0;
-      frame_.assign_row(step.targets, row ? std::move(*row) : RoutineFrame::make_row(plan, {}));
-    }
+    if (has_targets && !step.is_dynamic && is_query) row_count = visited_count;
     set_row_count(row_count);
-    if (!step.is_dynamic) set_found(row_count > 0);
+    if (!step.is_dynamic && !is_utility_statement(plan)) set_found(row_count > 0);
+    if (!has_targets) return;
+    if (visited_count > 1 && allows_one_row)
+      throw_raised_error(sqlstate::kTooManyRows, "query returned more than one row");
+    if (!row && step.is_strict) throw_raised_error(sqlstate::kNoDataFound, "query returned no rows");
+    if (row && step.is_dynamic) row = frame_.convert_row(*step.sql, std::move(*row), types);
+    frame_.assign_row(step.targets, row ? std::move(*row) : RoutineFrame::make_row(plan, {}));
   }
 
   void return_query(const RoutineStep& step) {
     std::vector<Type> types;
     types.reserve(function_.record.results.size());
     for (const FunctionParameter& column : function_.record.results) types.push_back(column.get_type());
+    const bool converts_values = function_.record.language == "sql";
     RoutineFrame::Row dynamic_values;
-    const PreparedSql prepared = prepare_query(step, types, dynamic_values);
+    const PreparedSql prepared =
+        prepare_query(step, converts_values ? std::span(types) : std::span<Type>(), dynamic_values);
     if (prepared.plan->columns.size() != types.size()) {
       throw_error(sqlstate::kDatatypeMismatch, "function {} returns {} columns, but its query has {}",
                   function_.name, types.size(), prepared.plan->columns.size());
+    }
+    for (size_t index = 0; !converts_values && index < types.size(); ++index) {
+      const Type type = prepared.plan->columns[index].type;
+      if (is_subtype(type, types[index])) continue;
+      throw SqlError(sqlstate::kDatatypeMismatch, "structure of query does not match function result type",
+                     fmt::format("Returned type {} does not match expected type {} in column {}.",
+                                 get_type_name(type.id), get_type_name(types[index].id), index + 1));
     }
     const uint64_t row_count = frame_.run_sql(prepared, [&](std::span<const Value> values) {
       has_written_row_ = true;
@@ -302,7 +333,7 @@ class RoutineRunner {
       const RoutineFrame::Row row = RoutineFrame::make_row(*prepared.plan, values);
       std::vector<Value> copies;
       std::ranges::transform(row, std::back_inserter(copies), &RoutineField::value);
-      emit_row(copies);
+      write_row_(copies);
       return function_.record.returns_set;
     });
     set_row_count(row_count);
@@ -328,23 +359,29 @@ class RoutineRunner {
       check_value_size(message.size());
       if (is_escape) ++index;
     }
+    bool has_message = !step.text.empty();
     std::string code = step.error_code;
     std::string detail;
     for (const std::string& option : step.options) {
+      const bool is_null = !values.empty() && values[0].value.is_null();
+      if (is_null && option != "assertion")
+        throw_error(sqlstate::kNullValueNotAllowed, "RAISE statement option cannot be null");
       std::string text = take_text();
-      const bool is_code =
-          text.size() == 5 &&
-          text.find_first_not_of("0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ") == std::string::npos;
-      if (option == "errcode" && !code.empty()) code = is_code ? text : get_condition_code(text);
-      if (option == "message" || (option == "errcode" && message.empty())) message = text;
+      if (option == "errcode" && !code.empty())
+        code = is_error_code(text) ? text : list_condition_codes(text)[0];
+      if (option == "message" || (option == "assertion" && !is_null) ||
+          (option == "errcode" && !has_message)) {
+        message = text;
+        has_message = true;
+      }
       if (option == "detail") detail = std::move(text);
     }
     // The server itself acts on these codes, for example by a retry.
     if (code.starts_with("40") || code.starts_with("57") || code.starts_with("08") ||
         code.starts_with("00") || code.starts_with("72"))
       throw_unsupported(fmt::format("RAISE with the SQLSTATE {}", code));
-    if (!code.empty()) throw_raised_error(code, message.empty() ? code : message, std::move(detail));
-    if (!caller_.is_in_trial) caller_.context.report_notice(sqlstate::kSuccessfulCompletion, message);
+    if (!code.empty()) throw_raised_error(code, has_message ? message : code, std::move(detail));
+    if (!step.is_hidden) caller_.context.report_notice(sqlstate::kSuccessfulCompletion, message);
   }
 
   Jump run_loop(const RoutineStep& step, absl::FunctionRef<bool()> start_iteration) {
@@ -381,28 +418,39 @@ class RoutineRunner {
   // The rows are read first, so that they do not depend on what the body changes.
   [[gnu::noinline]] Jump run_query_loop(const RoutineStep& step) {
     RoutineFrame::Row dynamic_values;
-    const PreparedSql prepared = prepare_query(step, frame_.list_target_types(step.targets), dynamic_values);
+    const RoutineFrame::TypeList types = list_row_types(step);
+    const PreparedSql prepared = prepare_query(step, {}, dynamic_values);
+    if (!prepared.plan->returns_rows) throw_raised_error("42P11", "cannot open this query as cursor");
     RowBuffer rows("a FOR loop over a query");
     RowEffectTracker effects(*caller_.query);
-    frame_.run_sql(prepared, [&](std::span<const Value> values) {
-      buffer_row(values, rows);
-      effects.finish_row();
-      return true;
+    const uint64_t write_count = caller_.query->nested_write_count;
+    std::optional<SqlError> error = capture_error([&] {
+      frame_.run_sql(prepared, [&](std::span<const Value> values) {
+        buffer_row(values, rows);
+        effects.finish_row();
+        return true;
+      });
     });
+    // Otherwise the error waits for the fetch that would have computed its row.
+    if (error && (!error->is_data_dependent() || caller_.query->nested_write_count != write_count))
+      throw std::move(*error);
     effects.finish_row();
     std::span<const ByteSpan> remaining_rows = rows.get_rows();
     size_t fetch_count = 0;
+    // Outside a transaction block, DO fetches single rows.
+    const auto count_computed_rows = [&] {
+      return caller_.body.is_anonymous_block ? fetch_count : count_prefetched_rows(fetch_count);
+    };
     const Jump jump = run_loop(step, [&] {
       ++fetch_count;
+      if (error && count_computed_rows() > rows.get_rows().size()) throw std::move(*error);
       if (remaining_rows.empty()) return false;
-      const ByteSpan row = std::exchange(remaining_rows, remaining_rows.subspan(1)).front();
-      frame_.assign_row(step.targets, RoutineFrame::make_row(*prepared.plan, decode_buffered_row(row)));
+      const ByteSpan bytes = std::exchange(remaining_rows, remaining_rows.subspan(1)).front();
+      RoutineFrame::Row row = RoutineFrame::make_row(*prepared.plan, decode_buffered_row(bytes));
+      frame_.assign_row(step.targets, frame_.convert_row(*step.sql, std::move(row), types));
       return true;
     });
-    // Outside a transaction block, DO fetches single rows.
-    if (!has_own_write(*prepared.plan) &&
-        effects.has_write_after(caller_.body.is_anonymous_block ? fetch_count
-                                                                : count_prefetched_rows(fetch_count)))
+    if (!has_own_write(*prepared.plan) && effects.has_write_after(count_computed_rows()))
       throw_unsupported("leaving a FOR loop over a query whose functions write for the remaining rows");
     if (rows.get_rows().empty() && !step.is_foreach)
       frame_.assign_row(step.targets, RoutineFrame::make_row(*prepared.plan, {}));
@@ -410,49 +458,22 @@ class RoutineRunner {
     return jump;
   }
 
-  // A run cannot undo its writes. So the steps run on an overlay first, and again for real if they succeed.
-  // The rows that a failed trial has returned remain in the result.
-  std::optional<SqlError> try_steps(const RoutineStep& step) {
-    RowBuffer rows("the result of a function");
-    std::optional<SqlError> error = run_trial(step, rows);
-    if (!error) return error;
-    for (const ByteSpan row : rows.get_rows()) emit_row(decode_buffered_row(row));
-    return error;
-  }
-
-  std::optional<SqlError> run_trial(const RoutineStep& step, RowBuffer& rows) {
-    finish_restructuring(*frame_.run);
-    const auto overlay = std::make_unique<SavepointPages>(*frame_.run);
-    overlay->push_level();
-    std::vector<RoutineValue> variables = frame_.variables;
-    const absl::Cleanup restore_run = [this, run = frame_.run, was_in_trial = caller_.is_in_trial,
-                                       outer_rows = trial_rows_] {
-      frame_.run = run;
-      caller_.is_in_trial = was_in_trial;
-      trial_rows_ = outer_rows;
-    };
-    frame_.run = &overlay->wrap_run(*frame_.run);
-    caller_.is_in_trial = true;
-    trial_rows_ = &rows;
-    std::optional<SqlError> error = capture_error([&] { run_steps(step.steps); });
-    if (!error) frame_.variables = std::move(variables);
-    return error;
-  }
-
+  // The rows that a failed block has returned remain in the result, and its variables keep their values.
   [[gnu::noinline]] Jump run_guarded_block(const RoutineStep& step) {
     Jump jump;
     std::optional<SqlError> error =
-        step.may_write ? try_steps(step) : capture_error([&] { jump = run_steps(step.steps); });
-    if (!error) return step.may_write ? run_steps(step.steps) : jump;
+        capture_error([&] { frame_.run_atomically([&] { jump = run_steps(step.steps); }); });
+    if (!error) return jump;
     const auto handler = std::ranges::find_if(
         step.branches, [&](const RoutineBranch& branch) { return matches_handler(branch, *error); });
     if (handler == step.branches.end()) throw std::move(*error);
-    const absl::Cleanup restore_error = [this, outer_error = handled_error_] {
-      handled_error_ = outer_error;
-    };
-    handled_error_ = &*error;
+    const SqlError* outer_error = std::exchange(handled_error_, &*error);
+    absl::Cleanup restore_error = [&] { handled_error_ = outer_error; };
     set_error_variables();
-    return run_steps(handler->steps);
+    jump = run_steps(handler->steps);
+    std::move(restore_error).Invoke();
+    if (outer_error != nullptr) set_error_variables();
+    return jump;
   }
 
   void set_error_variables() {
@@ -468,7 +489,6 @@ class RoutineRunner {
   RoutineFrame frame_;
   ResultWriter write_row_;
   bool has_written_row_ = false;
-  RowBuffer* trial_rows_ = nullptr;  // Of the innermost trial.
   const SqlError* handled_error_ = nullptr;
 };
 
