@@ -3,6 +3,8 @@
 import pytest
 
 from sql.comparison import UNSUPPORTED, read_statements, run_simple_query
+from sql.query_generator import TABLES, QueryGenerator, Scope
+from sql.test_queries import create_generated_tables
 
 UNSUPPORTED_PREFIX = "unsupported: "
 SETUP = [
@@ -50,3 +52,54 @@ def test_calls(comparison, parameters, is_in_block):
     finally:
         comparison.run_setup("ROLLBACK", "DROP SCHEMA effects CASCADE")
     comparison.assert_no_difference(minimum_success_count=len(statements) * 3 // 2)
+
+
+# It returns its argument, so the result of a query does not depend on how often its plan calls it.
+SCRAMBLE_FUNCTION = """CREATE OR REPLACE FUNCTION scramble(n bigint) RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE join_a SET y = n + 1 WHERE k = n AND y IS DISTINCT FROM n + 1;
+    UPDATE join_b SET t = 'changed' WHERE k = n + 1 AND t IS DISTINCT FROM 'changed';
+    DELETE FROM join_c WHERE k = n AND x < 9;
+    IF FOUND THEN INSERT INTO join_c VALUES (n, 9, n, 'new'); END IF;
+    RETURN n;
+END $$"""
+
+
+class WritingQueryGenerator(QueryGenerator):
+    def make_number(self, scope: Scope) -> str:
+        number = super().make_number(scope)
+        return self.random.choice(
+            [number] * 4 + [f"scramble({number})"] * 2 + [f"(SELECT n FROM scramble({number}) n)"]
+        )
+
+    def make_select(self, scope: Scope) -> str:
+        select = super().make_select(scope)
+        if self.random.random() < 0.8:
+            return select
+        ordered = f"SELECT k, scramble(x) x, y, t FROM ({select}) s ORDER BY s.x, y, k, t LIMIT 5"
+        return f"SELECT * FROM ({ordered}) s"
+
+
+def test_generated_queries_do_not_see_the_writes_of_their_functions(comparison, seed):
+    generator = WritingQueryGenerator(seed)
+    create_generated_tables(comparison, generator)
+    comparison.run_setup(SCRAMBLE_FUNCTION)
+    for _ in range(50):
+        query = generator.make_query(Scope([], [*TABLES, "item"], 1))
+        query = f"WITH item AS (SELECT k, scramble(x) x, y, t FROM join_b) SELECT * FROM ({query}) s"
+        comparison.run_setup("BEGIN")
+        comparison.compare_statement(query, may_be_unsupported=True)
+        comparison.run_setup("ROLLBACK")
+    comparison.run_setup("DROP FUNCTION scramble")
+    comparison.assert_no_difference(minimum_success_count=140)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a writing WITH item ends before its reader")
+def test_currval_follows_the_rows_of_a_writing_with_item(comparison):
+    comparison.run_setup("CREATE TABLE sample (id serial, n int)")
+    comparison.compare_statement(
+        "WITH inserted AS (INSERT INTO sample (n) VALUES (1), (2) RETURNING id) "
+        "SELECT id, currval('sample_id_seq') FROM inserted",
+        may_be_unsupported=True,
+    )
+    comparison.assert_no_difference(minimum_success_count=1)

@@ -20,9 +20,13 @@ SELECT get_total(), debit_twice(), get_total()
 SELECT debit(1), (SELECT balance FROM accounts WHERE id = 1), (SELECT count(*) FROM entries), (SELECT md5(document) FROM accounts WHERE id = 1)
 SELECT p.id, a.balance, md5(a.document), debit(a.id) > 0 FROM pending p JOIN accounts a ON a.id = p.account_id
 SELECT id, debit(account_id), (SELECT count(*) FROM entries e WHERE e.account_id = p.account_id) FROM pending p
+SELECT id, balance FROM accounts WHERE balance > (SELECT debit(4) - 50)
+SELECT id, balance FROM accounts WHERE id = (SELECT 4 WHERE debit(4) > 0)
+SELECT id, balance FROM accounts WHERE id > (SELECT 3 WHERE debit(4) > 0)
 SELECT debit(2) UNION ALL SELECT balance FROM accounts
 SELECT debit(2), ARRAY(SELECT balance FROM accounts WHERE id < 4 ORDER BY id)::text
 SELECT move(1), (SELECT sum(id) FROM accounts WHERE bank = 1), (SELECT sum(id) FROM accounts WHERE bank = 2), (SELECT sum(day) FROM entries), (SELECT count(*) FROM entries_2)
+WITH moved AS (SELECT move(id) AS bank FROM generate_series(3, 4) id) SELECT id, bank FROM accounts a WHERE bank >= 0 AND EXISTS (SELECT count(*) FROM moved HAVING count(*) < a.balance)
 SELECT renumber(5), debit(-5 + 9), get_balance(5), get_balance(-5), (SELECT sum(id) FROM accounts)
 unsupported: SELECT close_account(6), (SELECT max(id) FROM accounts)
 SELECT close_account(2), get_balance(2), get_total(), (SELECT sum(id) FROM accounts WHERE bank = 0), (SELECT sum(balance) FROM accounts WHERE id IN (2, 3))

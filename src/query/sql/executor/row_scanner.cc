@@ -53,8 +53,7 @@ class RowScanner {
         visit_row_(visit_row),
         row_(buffers_.row.data() + source.first_register),
         changes_(execution.query != nullptr ? execution.query->find_changed_rows(source.table_index)
-                                            : nullptr),
-        hidden_changes_(find_hidden_changes(execution, table_)) {}
+                                            : nullptr) {}
 
   void scan_table() {
     if (source_.is_single_key && execution_.precomputed_key) {
@@ -263,7 +262,9 @@ class RowScanner {
 
   bool visit_loaded_row(ByteSpan key) {
     if (changes_ != nullptr && changes_->get_rows().contains(key)) return true;
-    if (hidden_changes_ != nullptr && !hidden_changes_->restore_row(execution_, source_, key)) return true;
+    // The evaluation of a key may have made the first change.
+    const HiddenChanges* hidden = find_hidden_changes(execution_, table_);
+    if (hidden != nullptr && !hidden->restore_row(execution_, source_, key)) return true;
     return !execution_.satisfies_condition(source_.filter) || visit_row_(key);
   }
 
@@ -274,7 +275,6 @@ class RowScanner {
   absl::FunctionRef<bool(ByteSpan)> visit_row_;
   Value* row_;
   const ChangedRows* changes_;  // The scan skips these rows.
-  const HiddenChanges* hidden_changes_;
 };
 
 }  // namespace

@@ -135,10 +135,10 @@ bool produce_rows(const OperatorRun& run, const TableScanNode& scan) {
 }
 
 bool produce_table_rows(const OperatorRun& run, const TableScanNode& scan) {
-  if (scan.is_ordered) check_scan_order(run.execution, scan);
   bool needs_more_rows = true;
   scan_rows(run.execution, scan.source,
             [&](ByteSpan key) { return needs_more_rows = yield_loaded_row(run, scan, key); });
+  if (scan.is_ordered) check_scan_order(run.execution, scan);
   return needs_more_rows && yield_changed_rows(run, scan);
 }
 

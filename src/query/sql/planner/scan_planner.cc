@@ -55,6 +55,40 @@ void restore_invariants(Planner& planner, Expression& expression) {
   for (Expression& argument : expression.arguments) restore_invariants(planner, argument);
 }
 
+// With `includes_all` also those that are not volatile.
+void list_volatile_subqueries(const Expression& expression, bool includes_all, std::set<int64_t>& indexes) {
+  if (is_subquery(expression) && (includes_all || expression.is_volatile)) indexes.insert(expression.integer);
+  for (const Expression& argument : expression.arguments)
+    list_volatile_subqueries(argument, includes_all, indexes);
+}
+
+// Removes the conjuncts that could run a function during the scan. A subquery that gives a key runs before
+// it. Returns whether such a subquery remains.
+bool take_volatile_conjuncts(const Planner& planner, const Source& source, const RequestedOrder& order,
+                             std::vector<Expression>& conjuncts, std::vector<Expression>& taken) {
+  // Any subquery may be the first that reads an item of WITH.
+  const bool has_volatile_item = std::ranges::any_of(
+      planner.binder.with_items, [](const WithItem& item) { return item.query && item.query->is_volatile; });
+  taken = take_conjuncts(conjuncts, has_random_call);
+  if (std::ranges::none_of(conjuncts, has_subquery)) return false;
+  const RowSource rows = choose_table_path(source, conjuncts, order).source;
+  std::set<int64_t> key_subqueries;
+  for (const std::vector<Expression>& values : rows.key_values) {
+    for (const Expression& value : values) list_volatile_subqueries(value, has_volatile_item, key_subqueries);
+  }
+  for (const KeyBound& bound : rows.bounds)
+    list_volatile_subqueries(bound.value, has_volatile_item, key_subqueries);
+  std::ranges::move(take_conjuncts(conjuncts,
+                                   [&](const Expression& conjunct) {
+                                     std::set<int64_t> subqueries;
+                                     list_volatile_subqueries(conjunct, has_volatile_item, subqueries);
+                                     return !conjunct.is_invariant &&
+                                            !std::ranges::includes(key_subqueries, subqueries);
+                                   }),
+                    std::back_inserter(taken));
+  return !key_subqueries.empty();
+}
+
 JoinPlan plan_scan(Planner& planner, const Source& source, std::vector<Expression> conjuncts,
                    RegisterSet required, const RequestedOrder& order) {
   TableScanNode scan;
@@ -168,14 +202,16 @@ std::optional<PartialIndexUse> find_partial_index(Planner& planner, const Source
 
 JoinPlan plan_table(Planner& planner, const Source& source, std::vector<Expression> conjuncts,
                     RegisterSet required, RequestedOrder order) {
-  // The scan must not see what the functions of the statement write, so it ends before any of them runs.
-  const bool is_materialized = planner.binder.call_effect >= CallEffect::kWrites;
-  std::vector<Expression> late_conjuncts =
-      is_materialized ? take_conjuncts(conjuncts, has_random_call) : std::vector<Expression>();
-  for (const Expression& conjunct : late_conjuncts) add_registers(conjunct, required);
   // The previous versions of changed rows follow the other rows.
   if (planner.body.tables[source.table_index].retains_changed_rows) order = {};
-  std::optional<PartialIndexUse> use = find_partial_index(planner, source, conjuncts, order);
+  // The scan must not see what the functions of the statement write, so it ends before any of them runs.
+  const bool is_materialized = planner.binder.call_effect >= CallEffect::kWrites;
+  std::vector<Expression> late_conjuncts;
+  const bool has_volatile_key =
+      is_materialized && take_volatile_conjuncts(planner, source, order, conjuncts, late_conjuncts);
+  for (const Expression& conjunct : late_conjuncts) add_registers(conjunct, required);
+  std::optional<PartialIndexUse> use;
+  if (!has_volatile_key) use = find_partial_index(planner, source, conjuncts, order);
   if (use && !use->guard) conjuncts.push_back(std::move(use->condition));
   JoinPlan plan = use && use->guard ? plan_guarded_scans(planner, source, std::move(conjuncts),
                                                          std::move(*use), required, order)
