@@ -63,6 +63,16 @@ UPDATE cards SET id = 2 WHERE id = 1
 INSERT INTO cards VALUES (3, 1, 'secret')
 SELECT move_card()
 RESET ROLE
+-- A variable of type regclass takes only the name of a relation, so a definer can put it into a statement.
+CREATE FUNCTION count_rows(table_name text) RETURNS bigint SECURITY DEFINER LANGUAGE plpgsql AS $$ DECLARE target regclass := table_name; row_count bigint; BEGIN EXECUTE format('SELECT count(*) FROM %s', target) INTO row_count; RETURN row_count; END $$
+CREATE FUNCTION resolve_names() RETURNS text LANGUAGE plpgsql AS $$ DECLARE first regclass := 'script.CARDS'; second first%TYPE; third pg_catalog.regtype := 'int4'; unset regclass; BEGIN SELECT oid INTO second FROM pg_class WHERE relname = 'cards'; INSERT INTO audit VALUES (second); RETURN concat_ws(' ', first, second, first = second, third, unset); END $$
+SET ROLE clerk
+SELECT count_rows('cards')
+SELECT count_rows('missing')
+SELECT count_rows('generate_series(1, (SELECT amount FROM salaries))')
+RESET ROLE
+SELECT resolve_names()
+unsupported: DO $$ DECLARE targets regclass[]; BEGIN END $$
 -- "$user" follows the role.
 CREATE SCHEMA clerk AUTHORIZATION clerk
 SET search_path = "$user", script

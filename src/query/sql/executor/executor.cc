@@ -17,6 +17,21 @@
 namespace redoguard::sql {
 namespace {
 
+// Returns `function()`. The detail of its error shows only what `role_id` may read.
+template <typename Function>
+auto run_with_restricted_errors(RoleId role_id, const RunContext& run, const Function& function) {
+  std::unique_ptr<SqlError> violation;
+  try {
+    return function();
+  } catch (const SqlError& error) {
+    if (error.shown_columns == nullptr) throw;
+    violation = std::make_unique<SqlError>(error);
+  }
+  // It can wait for a page, which no code may do inside a catch block.
+  restrict_error_detail(*violation, role_id, run);
+  throw SqlError(std::move(*violation));
+}
+
 // Follows the parameters.
 void load_invariants(Execution& execution) {
   std::vector<Value>& slots = execution.buffers.slots;
@@ -262,24 +277,23 @@ void Executor::Invocation::apply_to(Execution& execution) const {
 
 template <typename RunPlan>
 uint64_t Executor::complete_statement(const Plan& plan, const RunContext& run, ExecutionContext& context,
-                                      Invocation invocation, const RunPlan& run_plan) try {
-  if (!buffers_->references.is_empty()) buffers_->references.take_events();  // Of a failed statement.
-  const absl::Cleanup release_triggers = [this] { buffers_->triggers.reset(); };
-  const uint64_t row_count = run_plan();
-  if (!buffers_->references.is_empty()) {
-    enforce_references(run, context, invocation,
-                       [&plan](ReferenceEnforcer& enforcer) { enforcer.process_events(plan); });
-  }
-  if (buffers_->triggers != nullptr) {
-    Execution execution(plan, *buffers_, context, &run);
-    invocation.apply_to(execution);
-    fire_queued_triggers(execution);
-  }
-  if (!buffers_->used_partitions.empty()) buffers_->used_partitions.clear();
-  return row_count;
-} catch (SqlError& error) {
-  restrict_error_detail(error, invocation.role_id, run);
-  throw;
+                                      Invocation invocation, const RunPlan& run_plan) {
+  return run_with_restricted_errors(invocation.role_id, run, [&] {
+    if (!buffers_->references.is_empty()) buffers_->references.take_events();  // Of a failed statement.
+    const absl::Cleanup release_triggers = [this] { buffers_->triggers.reset(); };
+    const uint64_t row_count = run_plan();
+    if (!buffers_->references.is_empty()) {
+      enforce_references(run, context, invocation,
+                         [&plan](ReferenceEnforcer& enforcer) { enforcer.process_events(plan); });
+    }
+    if (buffers_->triggers != nullptr) {
+      Execution execution(plan, *buffers_, context, &run);
+      invocation.apply_to(execution);
+      fire_queued_triggers(execution);
+    }
+    if (!buffers_->used_partitions.empty()) buffers_->used_partitions.clear();
+    return row_count;
+  });
 }
 
 template <typename RunStatement>
@@ -313,14 +327,13 @@ uint64_t Executor::execute_plan(const Plan& plan, ByteSpan parameters, const Run
   });
 }
 
-void Executor::run_deferred_checks(const RunContext& run, ExecutionContext& context, bool can_defer) try {
-  enforce_references(run, context, {context.role_id}, [&](ReferenceEnforcer& enforcer) {
-    for (const DeferredCheck& check : std::exchange(*context.deferred_checks, {}))
-      enforcer.run_deferred_check(check, can_defer);
+void Executor::run_deferred_checks(const RunContext& run, ExecutionContext& context, bool can_defer) {
+  run_with_restricted_errors(context.role_id, run, [&] {
+    enforce_references(run, context, {context.role_id}, [&](ReferenceEnforcer& enforcer) {
+      for (const DeferredCheck& check : std::exchange(*context.deferred_checks, {}))
+        enforcer.run_deferred_check(check, can_defer);
+    });
   });
-} catch (SqlError& error) {
-  restrict_error_detail(error, context.role_id, run);
-  throw;
 }
 
 void Executor::enforce_references(const RunContext& run, ExecutionContext& context, Invocation invocation,

@@ -192,8 +192,13 @@ class PlpgsqlParser {
                                               builder_.routine.sql_count++};
     } else {
       step.sql = make_expression("NULL::" + text);
-      if (name.back().is_identifier() && (name.size() == 1 || (name.size() == 3 && name[1].text == ".")) &&
-          !is_builtin_type(step.sql->text)) {
+      const std::optional<TypeId> builtin_type = find_builtin_type(step.sql->text);
+      if (builtin_type >= TypeId::kRegclass && builtin_type <= TypeId::kRegproc) {
+        // The variable holds the name as text, and a cast resolves each assigned value.
+        if (!name.back().is_identifier()) throw_unsupported(fmt::format("a variable of type {}", text));
+        step.text = text;
+      } else if (!builtin_type && name.back().is_identifier() &&
+                 (name.size() == 1 || (name.size() == 3 && name[1].text == "."))) {
         step.fallback_sql = builder_.make_sql("SELECT * FROM " + text);
         step.text = text;
         variable.is_record = true;
@@ -202,12 +207,12 @@ class PlpgsqlParser {
     return step;
   }
 
-  static bool is_builtin_type(const std::string& cast) {
+  static std::optional<TypeId> find_builtin_type(const std::string& cast) {
     const ParseTree tree(cast);
     const Node& value = *tree.get_root().select_stmt->target_list[0]->res_target->val;
-    if (value.node_case != PG_QUERY__NODE__NODE_TYPE_CAST) return true;
+    if (value.node_case != PG_QUERY__NODE__NODE_TYPE_CAST) return TypeId::kUnknown;
     const PgQuery__TypeName& name = *value.type_cast->type_name;
-    return find_type_by_internal_name(get_string(*name.names[name.n_names - 1])).has_value();
+    return find_type_by_internal_name(get_string(*name.names[name.n_names - 1]));
   }
 
   void parse_declaration(const std::string& label, std::vector<RoutineStep>& steps) {

@@ -483,13 +483,13 @@ void RoutineFrame::assign_row(std::span<const VariableReference> targets, Row ro
 }
 
 void RoutineFrame::check_assignment(const VariableReference& target, std::span<const RoutineField> fields,
-                                    std::span<const RoutineField> values) {
+                                    std::span<RoutineField> values) {
   const RoutineVariable& declaration = routine_.variables[target.variable_index];
   const bool is_null = std::ranges::all_of(values, &Value::is_null, &RoutineField::value);
   // A record without a row has no fields to check.
   if (!is_null || fields.size() == 1) {
     for (size_t index = 0; index < fields.size(); ++index)
-      check_domain(target.variable_index, fields[index], values[index].value);
+      check_domain(target.variable_index, fields[index], values[index]);
   }
   if (declaration.is_not_null && is_null && target.field.empty())
     throw_error(sqlstate::kNullValueNotAllowed,

@@ -103,14 +103,14 @@ class RoutineFrame {
   // `plan` selects columns of one table.
   void add_column_domains(size_t variable_index, const Plan& plan);
   [[nodiscard]] const DomainCheck* find_domain_check(size_t variable_index, const RoutineField& field) const;
-  // Throws unless `field` may become `value`.
-  void check_domain(size_t variable_index, const RoutineField& field, Value value);
+  // Throws unless `field` may become `value`, which a variable of a type such as regclass also resolves.
+  void check_domain(size_t variable_index, const RoutineField& field, RoutineField& value);
   // nullptr for a whole record, or for a field that it lacks.
   [[nodiscard]] RoutineField* find_field(const VariableReference& reference);
   [[nodiscard]] RoutineField& get_field(const VariableReference& reference);
   // Throws unless `fields`, which `target` names, may get `values`.
   void check_assignment(const VariableReference& target, std::span<const RoutineField> fields,
-                        std::span<const RoutineField> values);
+                        std::span<RoutineField> values);
   [[nodiscard]] PlanPointer make_plan(const std::string& text, RoutineBindings bindings);
   // Adds the parameters of the records that `sql` uses as a whole.
   [[nodiscard]] std::vector<RoutineBindings::Record> append_whole_records(const RoutineSql& sql,

@@ -52,8 +52,10 @@ void RoutineFrame::declare_domains(const RoutineStep& declaration, const Plan& p
     add_domain_check(variable_index, 0, "SELECT $1::" + declaration.text);
   }
   const std::vector<RoutineField>& fields = variables[variable_index].fields;
-  if (!declaration.has_default && fields.size() == 1 && fields[0].name.empty())
-    check_domain(variable_index, fields[0], Value());
+  if (!declaration.has_default && fields.size() == 1 && fields[0].name.empty()) {
+    RoutineField initial_value;
+    check_domain(variable_index, fields[0], initial_value);
+  }
 }
 
 const RoutineFrame::DomainCheck* RoutineFrame::find_domain_check(size_t variable_index,
@@ -65,11 +67,17 @@ const RoutineFrame::DomainCheck* RoutineFrame::find_domain_check(size_t variable
   return found == domain_checks_.end() ? nullptr : &*found;
 }
 
-void RoutineFrame::check_domain(size_t variable_index, const RoutineField& field, Value value) {
+void RoutineFrame::check_domain(size_t variable_index, const RoutineField& field, RoutineField& value) {
   const DomainCheck* check = find_domain_check(variable_index, field);
   if (check == nullptr) return;
-  run_sql({get_plan(check->sql, {&field.type, 1}, 1, {}), {value}},
-          [](std::span<const Value> /*values*/) { return true; });
+  const PreparedSql cast{get_plan(check->sql, {&field.type, 1}, 1, {}), {value.value}};
+  Row result;
+  run_sql(cast, [&](std::span<const Value> values) {
+    // Only a cast to regclass or a similar type changes the value, to the canonical name.
+    if (cast.plan->uses_session_functions) result = make_row(*cast.plan, values);
+    return true;
+  });
+  if (!result.empty()) value = std::move(result[0]);
 }
 
 }  // namespace redoguard::sql
