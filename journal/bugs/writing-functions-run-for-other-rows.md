@@ -13,6 +13,7 @@
 | `WITH p AS (SELECT post(id) ...) ... LIMIT 1` | Posted every row | An item with one scan streams |
 | `SELECT post(id) INTO`, and an SQL function | Posted every row | They stop after the first row, unless the statement itself writes |
 | `INSERT (b, a) VALUES (currval(...), nextval(...))`, or such a default | Stored the previous row's ID | Volatile defaults join the values, and one row has the order of the table's columns |
+| `currval` in the `RETURNING` of a joined `UPDATE`, or beside a writing `WITH` item | Gave every row the last ID | It is computed with the row's assignments; beside several rows of an item it gets 0A000 |
 | An Execute with a row limit | Committed the writes of all rows | The writer stops a query at the last fetched row |
 
 **Cause.** Each rewrite had its own idea of volatility, or none, and none could see into a subquery.

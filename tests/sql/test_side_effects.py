@@ -92,14 +92,3 @@ def test_generated_queries_do_not_see_the_writes_of_their_functions(comparison, 
         comparison.run_setup("ROLLBACK")
     comparison.run_setup("DROP FUNCTION scramble")
     comparison.assert_no_difference(minimum_success_count=140)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a writing WITH item ends before its reader")
-def test_currval_follows_the_rows_of_a_writing_with_item(comparison):
-    comparison.run_setup("CREATE TABLE sample (id serial, n int)")
-    comparison.compare_statement(
-        "WITH inserted AS (INSERT INTO sample (n) VALUES (1), (2) RETURNING id) "
-        "SELECT id, currval('sample_id_seq') FROM inserted",
-        may_be_unsupported=True,
-    )
-    comparison.assert_no_difference(minimum_success_count=1)

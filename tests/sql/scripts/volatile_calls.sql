@@ -43,6 +43,10 @@ INSERT INTO entries (id) SELECT nextval('ids') FROM numbers
 INSERT INTO entries (id) SELECT nextval('ids') FROM entries WHERE id < 4
 MERGE INTO entries USING numbers ON id = -n WHEN NOT MATCHED THEN INSERT (root_id, id) VALUES (currval('ids'), nextval('ids'))
 SELECT * FROM entries
+UPDATE entries SET root_id = nextval('ids') FROM numbers WHERE id = n RETURNING root_id - currval('ids'), root_id - lastval()
+WITH inserted AS (INSERT INTO entries (id) VALUES (nextval('ids')) RETURNING id) SELECT id, currval('ids') FROM inserted
+WITH inserted AS (INSERT INTO entries (id) SELECT nextval('ids') FROM numbers RETURNING id, currval('ids')) SELECT * FROM inserted
+unsupported: WITH inserted AS (INSERT INTO entries (id) SELECT nextval('ids') FROM numbers RETURNING id) SELECT currval('ids') FROM inserted
 -- The prefetcher of large values does not repeat a volatile condition.
 CREATE TABLE documents (id int PRIMARY KEY, body text)
 INSERT INTO documents SELECT n, (SELECT string_agg(md5((n * 1000 + m)::text), '' ORDER BY m) FROM generate_series(1, 900) m) FROM generate_series(1, 60) n

@@ -43,6 +43,10 @@ uint64_t execute_with_writes(Execution& execution, ByteSpan copy_batch, RowSink&
     std::unique_ptr<RowBuffer>& rows = execution.query->write_rows[index];
     rows = std::make_unique<RowBuffer>("a WITH query");
     execute_with_write(execution, writes[index], rows.get());
+    // PostgreSQL writes each row when it is read, so currval would be that row's value.
+    if (writes[index].precedes_currval && rows->get_rows().size() > 1)
+      throw_unsupported(
+          fmt::format("currval or lastval beside the rows of the WITH query {}", writes[index].name));
   }
   const uint64_t row_count = execute_operation(execution, copy_batch, sink);
   for (size_t index = writes.size(); index-- > 0;) {

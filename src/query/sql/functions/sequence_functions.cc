@@ -1,5 +1,7 @@
 #include "query/sql/functions/sequence_functions.h"
 
+#include <algorithm>
+
 #include "query/sql/functions/function_registry.h"
 #include "query/sql/parser/parse_tree.h"
 #include "query/sql/types/record_codec.h"
@@ -123,6 +125,18 @@ std::optional<Expression> make_object_function_call(TypeCoercer& coercer, std::s
       table && column ? get_objects(coercer, name).find_owned_sequence(parse_qualified_name(*table), *column)
                       : std::nullopt;
   return make_text_constant(sequence ? std::optional(format_qualified_name(*sequence)) : std::nullopt);
+}
+
+void SequenceUses::add_expression(const Expression& expression) {
+  if (expression.function == call_nextval || expression.function == call_currval)
+    (expression.function == call_nextval ? taken_ids : read_ids)
+        .insert(load_unaligned<uint64_t>(expression.bytes.data()));
+  for (const Expression& argument : expression.arguments) add_expression(argument);
+}
+
+bool SequenceUses::reads_values_of(const SequenceUses& other) const {
+  return std::ranges::any_of(other.taken_ids,
+                             [this](uint64_t id) { return read_ids.contains(id) || read_ids.contains(0); });
 }
 
 bool is_sequence_call(const Expression& expression) {

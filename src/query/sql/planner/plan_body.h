@@ -88,7 +88,8 @@ struct ModifyPlan {
 struct WithWrite {
   std::string name;
   std::variant<InsertPlan, ModifyPlan> operation;
-  bool is_read = false;  // It then runs before the statement, and otherwise after it.
+  bool is_read = false;           // It then runs before the statement, and otherwise after it.
+  bool precedes_currval = false;  // Another part of the statement reads a sequence that it advances.
 };
 
 // An item of WITH that is not inlined.

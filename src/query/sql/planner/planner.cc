@@ -131,6 +131,7 @@ void Planner::hoist_invariants(Expression& expression) {
   const size_t size = measure_expression(expression);
   add_current_cost(size / WorkMeter::kOperandCost);
   plan.memory_size += 2 * size;
+  sequence_uses.add_expression(expression);
   number_random_calls(expression, plan.random_call_count);
   hoist_subexpressions(*this, expression, is_literal_conversion);
   if (has_immutable_condition(expression)) {
@@ -195,9 +196,18 @@ void Planner::add_plan_size(size_t size) {
 }
 
 void Planner::finish_planning() {
+  std::vector<SequenceUses> uses{std::exchange(sequence_uses, {})};
   for (BoundWrite& write : with_writes) {
     const WithItem& item = *write.with_item;
     body.writes.push_back({item.name, plan_write(*this, std::move(write)), item.reference_count > 0});
+    uses.push_back(std::exchange(sequence_uses, {}));
+  }
+  for (size_t index = 0; index < body.writes.size(); ++index) {
+    const SequenceUses& own_uses = uses[index + 1];
+    add_current_cost(uses.size());
+    body.writes[index].precedes_currval = std::ranges::any_of(uses, [&](const SequenceUses& other) {
+      return &other != &own_uses && other.reads_values_of(own_uses);
+    });
   }
   body.system_operations = binder.take_operations();
   body.register_count = binder.get_register_count();

@@ -5,6 +5,7 @@
 
 #include "query/sql/binder/query_binder.h"
 #include "query/sql/catalog/object_store.h"
+#include "query/sql/functions/sequence_functions.h"
 #include "query/sql/planner/key_planner.h"
 #include "query/sql/planner/plan_body.h"
 
@@ -64,6 +65,7 @@ struct Planner final : BindingHost {
   std::vector<size_t> table_use_counts;  // Per PlanBody::tables.
   std::deque<BoundWrite> with_writes;
   std::set<size_t> operator_slots;  // Those that the operators other than scans read.
+  SequenceUses sequence_uses;  // Of the hoisted expressions of the statement, or of the current item of WITH.
   size_t query_depth = 0;
   bool is_repeated = false;  // The operators that are being planned can run several times per statement.
   bool fires_triggers = false;

@@ -149,6 +149,17 @@ void plan_insert(Planner& planner, InsertPlan& insert, std::optional<Query>& que
         planner.make_node(MaterializeNode{{outputs.begin(), outputs.end()}}, std::move(*insert.input));
 }
 
+// Appends the calls of currval and lastval in `expression` that can return a value of `assigned`.
+void list_current_values(Expression& expression, const SequenceUses& assigned,
+                         std::vector<Expression*>& calls) {
+  if (is_sequence_call(expression)) {
+    SequenceUses uses;
+    uses.add_expression(expression);
+    if (uses.reads_values_of(assigned)) calls.push_back(&expression);
+  }
+  for (Expression& argument : expression.arguments) list_current_values(argument, assigned, calls);
+}
+
 void plan_modified_rows(Planner& planner, ModifyPlan& modify, Query& query) {
   const RegisterRange target_columns = query.sources[0].columns;
   modify.row_key_register = *query.sources[0].row_key_register;
@@ -158,6 +169,10 @@ void plan_modified_rows(Planner& planner, ModifyPlan& modify, Query& query) {
   std::vector<Expression*> values;
   for (size_t position = 0; modify.update && position < modify.update->assignments.size(); ++position)
     values.push_back(&modify.update->assignments[position].second);
+  // RETURNING runs after the assignments of all rows, but must see the sequence values of its own.
+  SequenceUses assigned;
+  for (const Expression* value : values) assigned.add_expression(*value);
+  for (Expression& expression : modify.target.returning) list_current_values(expression, assigned, values);
   modify.input = plan_write_input(
       planner, values, planner.binder.allocate_registers(values.size()), std::move(saved),
       [&](const RegisterSet& required) { return plan_from_clause(planner, query, required).root; });

@@ -31,18 +31,18 @@ TEST(StatementBudgetTest, NestedMetersPassOnUnreportedWork) {
 }
 
 TEST(StatementBudgetTest, DepthsOfViewsAddUp) {
-  constexpr size_t kViewCount = 40;
+  constexpr size_t kViewCount = 60;
   const OuterMeter meter;
   TestDatabase database;
   for (size_t level = 0; level <= kViewCount; ++level)
     database.run_query(fmt::format("CREATE VIEW level_{} AS SELECT 0 AS n", level));
-  const std::vector<std::string_view> additions(450, " + 1");
+  const std::vector<std::string_view> additions(80, " + 1");
   for (size_t level = kViewCount; level > 0; --level) {
     database.run_query(
         fmt::format("CREATE OR REPLACE VIEW level_{} AS SELECT (SELECT n FROM level_{}){} AS n", level,
                     level - 1, fmt::join(additions, "")));
   }
-  EXPECT_EQ(database.get_error_code("SELECT n FROM level_40"), sqlstate::kStatementTooComplex);
+  EXPECT_EQ(database.get_error_code("SELECT n FROM level_60"), sqlstate::kStatementTooComplex);
 }
 
 TEST(StatementBudgetTest, ValuesOfAllCallLevelsShareOneLimit) {
