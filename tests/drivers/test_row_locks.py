@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import psycopg
+import pytest
 
 from harness import Cluster, PostgresServer
 
@@ -133,9 +134,10 @@ def test_locks_on_many_rows_block_writers_on_another_instance(shared_cluster: Cl
 def test_waiter_sees_the_commit_of_a_large_lock_holder(shared_cluster: Cluster) -> None:
     row_count = 100_000
 
-    def count_rows_under_lock(statement: str) -> Any:
-        with shared_cluster.connect("a.3") as waiter, waiter.transaction():
-            waiter.execute(statement)
+    def count_rows_after_lock(statement: str) -> Any:
+        with shared_cluster.connect("a.1") as waiter:
+            with waiter.transaction():
+                waiter.execute(statement)
             return waiter.execute("SELECT count(*) FROM batch_rows").fetchall()[0][0]
 
     with shared_cluster.connect("a.1") as holder, ThreadPoolExecutor(1) as pool:
@@ -144,12 +146,29 @@ def test_waiter_sees_the_commit_of_a_large_lock_holder(shared_cluster: Cluster) 
             holder.execute("CREATE TABLE batch_rows (id int PRIMARY KEY, note text)")
             with holder.transaction():
                 holder.execute(statement)
-                visible_count = pool.submit(count_rows_under_lock, statement)
+                visible_count = pool.submit(count_rows_after_lock, statement)
                 source = f"generate_series(1, {row_count}) g"
                 holder.execute(f"INSERT INTO batch_rows SELECT g, repeat('x', 200) FROM {source}")
             assert visible_count.result() == row_count
             holder.execute("DROP TABLE batch_rows")
         holder.execute("DROP TABLE batch_control")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a COPY has no trial run that finds its locks")
+def test_trigger_of_a_copy_locks_its_rows(shared_cluster: Cluster) -> None:
+    with shared_cluster.connect("a.2") as holder, shared_cluster.connect("a.3") as waiter:
+        holder.execute(
+            "CREATE TABLE limits AS SELECT 1 AS id; CREATE TABLE holds (id int);"
+            "CREATE FUNCTION lock_limit() RETURNS trigger LANGUAGE plpgsql AS "
+            "$$ BEGIN PERFORM FROM limits FOR UPDATE; RETURN NEW; END $$;"
+            "CREATE TRIGGER lock_limit BEFORE INSERT ON holds FOR EACH ROW EXECUTE FUNCTION lock_limit()"
+        )
+        with holder.transaction():
+            with holder.cursor().copy("COPY holds FROM STDIN") as copy:
+                copy.write("1\n")
+            is_locked = is_blocked(waiter, "SELECT FROM limits FOR UPDATE NOWAIT")
+        holder.execute("DROP TABLE limits, holds; DROP FUNCTION lock_limit")
+    assert is_locked
 
 
 def test_outbox_workers_deliver_each_message_once(shared_cluster: Cluster) -> None:

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "query/program/row_lock_table.h"
 #include "query/program/test_client.h"
 
 namespace redoguard {
@@ -13,10 +14,10 @@ class SlicedCommitTest : public testing::Test {
  protected:
   SlicedCommitTest() { client_.commit_query("CREATE TABLE t (a int PRIMARY KEY); INSERT INTO t VALUES (1)"); }
 
-  static SharedBytes build_program(const LockRequest& request) {
+  static SharedBytes build_program(const LockRequest& request, std::string_view query = kLockingQuery) {
     ProgramBuilder builder(kMebibyte);
     sql::QueryParser parser;
-    add_query(parser, kLockingQuery, builder);
+    add_query(parser, query, builder);
     return builder.build_program({}, 0, request);
   }
   bool try_lock_row(uint64_t owner_id) {
@@ -26,13 +27,13 @@ class SlicedCommitTest : public testing::Test {
                               .wait_timeout = 0s};
     return has_status(client_.run_request({build_program(request)}), ProgramStatus::kCompleted);
   }
-  void run_sliced_program(const LockRequest& request) {
+  void run_sliced_program(const LockRequest& request, std::string_view query = kLockingQuery) {
     MemoryPages& pages = client_.database.pages;
     pages.get_settings().is_sliced = true;
     pages.run_transaction(0, [&] {
       output_.clear();
-      outcome_ = client_.executor->execute_program(build_program(request).get_span(), {}, pages.get_context(),
-                                                   output_);
+      outcome_ = client_.executor->execute_program(build_program(request, query).get_span(), {},
+                                                   pages.get_context(), output_);
     });
     pages.get_settings().is_sliced = false;
     ASSERT_TRUE(outcome_.should_commit);
@@ -74,6 +75,18 @@ TEST_F(SlicedCommitTest, WaitsForALockThatWasFreeAtTheEndOfItsProgramAndThenKeep
   run_sliced_program({.needs_coordinator = true, .owner_id = 1});
   EXPECT_FALSE(try_lock_row(3));
   EXPECT_EQ(confirm_commit(), ProgramStatus::kCompleted);
+}
+
+TEST_F(SlicedCommitTest, ChecksALockThatFollowsMoreThanTheMaximumNumberOfRows) {
+  client_.commit_query("CREATE TABLE u (a int PRIMARY KEY)");
+  for (const std::string& first_statement :
+       {fmt::format("INSERT INTO u SELECT generate_series(0, {})", RowLockTable::kMaxRowLockCount),
+        std::string("SELECT count(*) FROM (SELECT a FROM u FOR UPDATE) locked")}) {
+    run_sliced_program({.owner_id = 1}, fmt::format("{}; {}", first_statement, kLockingQuery));
+    ASSERT_TRUE(try_lock_row(2));
+    EXPECT_EQ(confirm_commit(), ProgramStatus::kQueued) << first_statement;
+    client_.executor->release_all_locks();
+  }
 }
 
 }  // namespace

@@ -26,12 +26,24 @@ void RowLockRecorder::record_row_lock(const sql::Table& table, ByteSpan key, sql
   add_row_lock(table, get_row_key(table.tree.stamp, key), strength);
 }
 
+void RowLockRecorder::record_requested_lock(const sql::Table& table, ByteSpan key,
+                                            sql::LockStrength strength) {
+  add_intention(table, strength);
+  if (++requested_count_ <= RowLockTable::kMaxRowLockCount)
+    return add_lock({get_row_key(table.tree.stamp, key), LockKind::kRow, strength, savepoint_number_});
+  const auto covers_row = [&](const Lock& lock) {
+    return lock.key == intention_->key && lock.strength >= strength;
+  };
+  if (std::ranges::none_of(requested_table_locks_, covers_row))
+    add_lock(requested_table_locks_.emplace_back(Lock{intention_->key, LockKind::kTable, strength}));
+}
+
 bool RowLockRecorder::try_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) {
   has_tried_locks_ = true;
   const Lock lock{get_row_key(table.tree.stamp, key), LockKind::kRow, strength};
   if (lock_table_.find_unavailable_row(request_.owner_id, lock)) return false;
   if (tried_locks_.size() < RowLockTable::kMaxRowLockCount) tried_locks_.push_back(lock);
-  add_row_lock(table, lock.key, strength);
+  record_requested_lock(table, key, strength);
   return true;
 }
 
@@ -40,7 +52,7 @@ void RowLockRecorder::record_unique_key(const sql::Table& table, const TreeId& t
   add_row_lock(table, get_unique_lock_key(tree.stamp, key), sql::get_lock_strength(access));
 }
 
-void RowLockRecorder::add_row_lock(const sql::Table& table, LockKey key, sql::LockStrength strength) {
+void RowLockRecorder::add_intention(const sql::Table& table, sql::LockStrength strength) {
   if (request_.kind == ProgramKind::kLockingRead && locks_.size() >= kMaxLockingReadLockCount)
     throw StatementStopped{ProgramStatus::kNeedsSession};
   if (!intention_ || intention_tree_stamp_ != table.tree.stamp || intention_->strength < strength) {
@@ -53,6 +65,10 @@ void RowLockRecorder::add_row_lock(const sql::Table& table, LockKey key, sql::Lo
     // A join alternates between its tables.
     if (plan_->is_simple || std::ranges::none_of(locks_, is_recorded)) add_lock(*intention_);
   }
+}
+
+void RowLockRecorder::add_row_lock(const sql::Table& table, LockKey key, sql::LockStrength strength) {
+  add_intention(table, strength);
   const Lock lock{key, LockKind::kRow, strength, savepoint_number_};
   if (locks_.size() < RowLockTable::kMaxRowLockCount || lock_table_.has_remote_conflict(lock) ||
       lock_table_.has_conflict(make_table_request(request_), lock)) {

@@ -45,6 +45,7 @@ class RowLockRecorder final : public sql::RowLockObserver {
   // `plan` must outlive the statement.
   void start_statement(const sql::Plan& plan, uint64_t savepoint_number);
   void record_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override;
+  void record_requested_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override;
   // A row that another instance has announced counts as available, so that the program goes to the
   // coordinator, which knows the strength of the lock and whether it still exists.
   bool try_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override;
@@ -64,11 +65,17 @@ class RowLockRecorder final : public sql::RowLockObserver {
   }
 
  private:
+  void add_intention(const sql::Table& table, sql::LockStrength strength);
   void add_row_lock(const sql::Table& table, LockKey key, sql::LockStrength strength);
 
   const RowLockTable& lock_table_;
   const LockRequest& request_;
-  absl::InlinedVector<Lock, 8> locks_;  // After RowLockTable::kMaxRowLockCount, only rows with a conflict.
+  // After RowLockTable::kMaxRowLockCount, it has a written row only if that has a conflict. Nobody can lock
+  // such a row later, because the run holds its page.
+  absl::InlinedVector<Lock, 8> locks_;
+  size_t requested_count_ = 0;  // The calls of record_requested_lock.
+  std::vector<Lock>
+      requested_table_locks_;  // In `locks_`, for the calls after RowLockTable::kMaxRowLockCount.
   std::vector<Lock> escalated_locks_;
   bool has_tried_locks_ = false;
   std::vector<Lock> tried_locks_;  // The available ones, up to RowLockTable::kMaxRowLockCount.

@@ -31,7 +31,7 @@ bool LockDecisions::try_lock_row(RowLockObserver* observer, const Table& table, 
     return is_locked;
   }
   const bool is_locked = is_recorded(hash) == skips_locked_rows;
-  if (is_locked && observer != nullptr) observer->record_row_lock(table, key, strength);
+  if (is_locked && observer != nullptr) observer->record_requested_lock(table, key, strength);
   return is_locked;
 }
 
