@@ -108,8 +108,7 @@ std::optional<ClusterRecord> PrimarySupervisor::plan_record_maintenance(const Ro
   if (const std::optional<std::string> site = failure_monitor_.find_replacement(inputs)) {
     spdlog::warn("replacing the synchronous standby: site={} previous_site={}", *site,
                  record.configuration.synchronous_site);
-    next = record;
-    next->configuration.synchronous_site = *site;
+    next = plan_standby_return(record, *site);
   } else if (record.is_detached && context_.is_stored(record) && context_.lease_holder.holds_stored_lease()) {
     spdlog::info("etcd holds the configuration record again");
     next = record;

@@ -256,6 +256,13 @@ Result<> check_new_synchronous_standby(const ClusterRecord& record, const std::s
   return check_standby_candidate(record, site, statuses);
 }
 
+bool is_current_standby_candidate(const ClusterRecord& record, const std::string& site,
+                                  const SiteStatuses& statuses) {
+  const SiteStatus* primary = find_site_status(statuses, record.configuration.primary_site);
+  return primary != nullptr && check_new_synchronous_standby(record, site, statuses) &&
+         check_transport_lag(site, get_transport_lag(*primary, statuses.at(site)));
+}
+
 Duration get_transport_lag(const SiteStatus& primary, const SiteStatus& standby) {
   Duration lag{};
   const size_t stream_count = std::min(primary.storage.streams.size(), standby.storage.streams.size());
@@ -314,6 +321,11 @@ Result<ClusterRecord> plan_protection_change(const ClusterRecord& record,
     next.allows_unlisted_standby = false;
   }
   configuration.protection_mode = mode;
+  if (const std::string& standby = configuration.synchronous_site;
+      is_awaited_standby(next, standby) && !is_awaited_standby(record, standby)) {
+    if (Result<> result = check_not_in_maintenance(record, standby); !result)
+      return tl::unexpected(result.error());
+  }
   if (mode != ProtectionMode::kMaximumAvailability) configuration.is_degraded = false;
   if (configuration.requires_standby() && configuration.synchronous_site.empty()) {
     return make_refusal("{} needs a synchronous standby; name one with --sync-standby",

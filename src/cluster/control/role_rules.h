@@ -63,6 +63,9 @@ struct RecordConfirmations {
 // Refuses a site that cannot store the primary's redo, because every commit would wait for it.
 [[nodiscard]] Result<> check_new_synchronous_standby(const ClusterRecord& record, const std::string& site,
                                                      const SiteStatuses& statuses);
+// Whether `site` could become the synchronous standby without waiting for a backlog.
+[[nodiscard]] bool is_current_standby_candidate(const ClusterRecord& record, const std::string& site,
+                                                const SiteStatuses& statuses);
 // Exceeds every limit.
 inline constexpr Duration kUnknownLag = Duration::max();
 // Of the stream that is furthest behind, on the primary's clock; kUnknownLag if that has stepped back since.

@@ -17,10 +17,9 @@ void StandbyComparison::add_sample(const StandbyLinkStatus& standby, const Stand
     flush_target_ = other.durable;
     flush_time_ = now;
   }
-  const Duration lead =
-      std::max({standby.silence - other.silence, now - flush_time_, now - protection_time_});
-  const bool has_lead =
-      lead >= kMinLead - kSampleInterval || standby.apply_stall_time >= failure_timing::kDowngradeTimeout;
+  const bool has_lead = standby.silence - other.silence >= kMinLead - kSampleInterval ||
+                        now - std::min(flush_time_, protection_time_) >= min_flush_lead_ - kSampleInterval ||
+                        standby.apply_stall_time >= failure_timing::kDowngradeTimeout;
   lead_count_ = is_healthy_ && has_lead ? std::min(lead_count_ + 1, 2) : 0;
 }
 

@@ -12,6 +12,9 @@ class StandbyComparison {
   // The lead in answers or flushes at which the other site replaces the standby.
   static constexpr Duration kMinLead = 150ms;
 
+  // `min_flush_lead` replaces kMinLead for flushes and protection.
+  explicit StandbyComparison(Duration min_flush_lead = kMinLead) : min_flush_lead_(min_flush_lead) {}
+
   void add_sample(const StandbyLinkStatus& standby, const StandbyLinkStatus& other, TimePoint now);
   // As of the last sample, the other site is healthy and would let commits continue while the standby does
   // not.
@@ -19,6 +22,7 @@ class StandbyComparison {
   [[nodiscard]] bool is_other_site_healthy() const { return is_healthy_; }
 
  private:
+  Duration min_flush_lead_;
   bool is_healthy_ = false;
   // Consecutive samples with a lead. After a pause of this instance, the first may precede the standby's
   // answer.

@@ -5,10 +5,10 @@
 namespace redoguard {
 namespace {
 
-// An unlisted standby was chosen after a promotion, and gives way to a listed one only once that is stable.
+// find_better_standby replaces an unlisted standby that was chosen after a failover.
 std::vector<std::string> list_alternative_standbys(const ClusterRecord& record) {
   if (record.configuration.protection_mode == ProtectionMode::kMaximumPerformance ||
-      !has_listed_standby(record))
+      (record.allows_unlisted_standby && !has_listed_standby(record)))
     return {};
   std::vector<std::string> sites = list_listed_standbys(record);
   std::erase(sites, record.configuration.synchronous_site);
@@ -31,7 +31,11 @@ void StandbyFailureMonitor::observe_step(const RoleInputs& inputs) {
     comparisons_.clear();
   const std::vector<std::string> sites = list_alternative_standbys(inputs.record);
   std::erase_if(comparisons_, [&](const auto& entry) { return std::ranges::count(sites, entry.first) == 0; });
-  for (const std::string& site : sites) comparisons_.try_emplace(site);
+  // An unlisted standby may be distant. Unless it fails, it gives way to a listed one only once that is
+  // stable.
+  const Duration min_flush_lead =
+      has_listed_standby(inputs.record) ? StandbyComparison::kMinLead : failure_timing::kDowngradeTimeout;
+  for (const std::string& site : sites) comparisons_.try_emplace(site, min_flush_lead);
   if (!std::exchange(is_sampling_, true)) request_sample();
 }
 

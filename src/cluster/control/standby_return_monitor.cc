@@ -39,11 +39,13 @@ void StandbyReturnMonitor::observe_step(const RoleInputs& inputs) {
     barrier_deadline_ = {};
     preferred_site_.clear();
   }
-  const std::string previous_site =
-      std::exchange(preferred_site_, find_preferred_standby(record, inputs.statuses));
+  const std::string previous_site = std::exchange(preferred_site_, select_preferred_site(inputs));
   if (!is_standby_return_pending(record) && context_.loop.get_time() - return_time_ > kLastingReturnDuration)
     return_count_ = 0;
-  if (preferred_site_ != previous_site) period_.reset();
+  if (preferred_site_ != previous_site) {
+    period_.reset();
+    selection_time_ = context_.loop.get_time();
+  }
   if (!preferred_site_.empty() && !std::exchange(is_sampling_, true))
     tasks_.start_task(sample_standby(inputs));
   if (!previous_site.empty() && record.configuration.synchronous_site == previous_site) {
@@ -64,6 +66,17 @@ void StandbyReturnMonitor::observe_step(const RoleInputs& inputs) {
   if (!apply_check_->required_scn) apply_check_->required_scn = inputs.get_own_status().get_watermark();
   if (!std::exchange(is_sampling_, true))
     tasks_.start_task(sample_apply_progress(record.configuration.synchronous_site, standby->storage.view));
+}
+
+std::string StandbyReturnMonitor::select_preferred_site(const RoleInputs& inputs) {
+  const std::vector<std::string> sites = list_preferred_standbys(inputs.record, inputs.statuses);
+  if (sites.size() < 2 || preferred_site_.empty()) {
+    skipped_site_count_ = 0;
+  } else if (!period_ &&
+             context_.loop.get_time() - selection_time_ > context_.settings.standby_stability_duration) {
+    ++skipped_site_count_;
+  }
+  return sites.empty() ? std::string() : sites[skipped_site_count_ % sites.size()];
 }
 
 std::optional<ClusterRecord> StandbyReturnMonitor::plan_return(const RoleInputs& inputs) const {

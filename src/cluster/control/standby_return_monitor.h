@@ -4,7 +4,7 @@
 
 namespace redoguard {
 
-// On the primary's coordinator: decides when the result of find_preferred_standby becomes the
+// On the primary's coordinator: decides when one of list_preferred_standbys becomes the
 // synchronous standby.
 class StandbyReturnMonitor {
  public:
@@ -37,6 +37,8 @@ class StandbyReturnMonitor {
     std::optional<Scn> published_scn;
   };
 
+  // The site to sample: the first candidate, and the next one whenever a site has not become current.
+  [[nodiscard]] std::string select_preferred_site(const RoleInputs& inputs);
   Task<> sample_standby(RoleInputs inputs);
   Task<> sample_apply_progress(std::string site, SiteView view);
   // Returns nothing if apply has failed, a loop of its instance has stalled, or the data files do not answer.
@@ -55,6 +57,8 @@ class StandbyReturnMonitor {
   TimePoint barrier_deadline_;
   TimePoint return_time_;
   std::string preferred_site_;  // At the last step.
+  size_t skipped_site_count_ = 0;
+  TimePoint selection_time_;  // Of `preferred_site_`.
   bool is_sampling_ = false;
   InterruptibleTimer timer_;
   TaskScope tasks_;

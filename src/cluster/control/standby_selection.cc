@@ -7,7 +7,7 @@ namespace redoguard {
 namespace {
 
 // From the best to the worst.
-enum class Suitability : uint8_t { kCurrent, kLagging, kFailed, kUnavailable, kOff };
+enum class Suitability : uint8_t { kCurrent, kLagging, kFailed, kUnavailable, kOff, kInMaintenance };
 
 // A site that lacks only heartbeats has an old tail, but catches up at once.
 constexpr uint64_t kMaxCurrentBacklogSize = kMebibyte;
@@ -29,12 +29,15 @@ std::pair<Suitability, bool> get_rank(const ClusterRecord& record, const std::st
       record.history.rbegin(), record.history.rend(),
       [&](const EpochRecord& epoch) { return epoch.promotion.target != record.configuration.primary_site; });
   const bool was_primary = previous != record.history.rend() && previous->promotion.target == site;
+  if (find_maintenance_entry(record, site) != nullptr) return {Suitability::kInMaintenance, was_primary};
   if (!check_standby_candidate(record, site, statuses)) {
     const bool is_off = std::ranges::count(record.history.back().promotion.sites_off, site) != 0;
     return {is_off ? Suitability::kOff : Suitability::kUnavailable, was_primary};
   }
-  // A primary whose disk hangs still answers, and lacks no redo.
-  if (was_primary && !statuses.at(site).is_in_epoch_of(record)) return {Suitability::kFailed, was_primary};
+  // A primary whose disk hangs still answers, and lacks no redo. Nor does an earlier one whose export fails.
+  if (const SiteStatus& status = statuses.at(site);
+      !status.is_in_epoch_of(record) && (was_primary || !can_adopt_epoch(record, site, status)))
+    return {Suitability::kFailed, was_primary};
   const SiteStatus& primary = statuses.at(record.configuration.primary_site);
   return {is_lagging(primary, site, statuses.at(site)) ? Suitability::kLagging : Suitability::kCurrent,
           was_primary};
@@ -123,11 +126,11 @@ bool is_standby_return_pending(const ClusterRecord& record) {
   return !list_preceding_standbys(record).empty();
 }
 
-std::string find_preferred_standby(const ClusterRecord& record, const SiteStatuses& statuses) {
-  for (const std::string& site : list_preceding_standbys(record)) {
-    if (check_standby_candidate(record, site, statuses)) return site;
-  }
-  return {};
+std::vector<std::string> list_preferred_standbys(const ClusterRecord& record, const SiteStatuses& statuses) {
+  std::vector<std::string> sites = list_preceding_standbys(record);
+  std::erase_if(sites,
+                [&](const std::string& site) { return !check_standby_candidate(record, site, statuses); });
+  return sites;
 }
 
 ClusterRecord plan_standby_return(ClusterRecord record, const std::string& site) {

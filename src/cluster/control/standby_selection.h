@@ -38,9 +38,10 @@ namespace redoguard {
 [[nodiscard]] Duration add_distance_margin(Duration round_trip);
 // Whether a site that precedes the synchronous standby in the list is to replace it once it is stable.
 [[nodiscard]] bool is_standby_return_pending(const ClusterRecord& record);
-// The first such site that is a candidate; empty if there is none.
-[[nodiscard]] std::string find_preferred_standby(const ClusterRecord& record, const SiteStatuses& statuses);
-// Makes the preferred standby `site` the synchronous one. An unlisted predecessor may replace it again.
+// Such sites that are candidates, in the order of the list.
+[[nodiscard]] std::vector<std::string> list_preferred_standbys(const ClusterRecord& record,
+                                                               const SiteStatuses& statuses);
+// Makes the listed standby `site` the synchronous one. An unlisted predecessor may replace it again.
 [[nodiscard]] ClusterRecord plan_standby_return(ClusterRecord record, const std::string& site);
 
 }  // namespace redoguard

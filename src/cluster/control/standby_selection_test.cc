@@ -1,5 +1,7 @@
 #include "cluster/control/standby_selection.h"
 
+#include <gmock/gmock.h>
+
 #include "cluster/control/export_rules.h"
 #include "cluster/control/test_roles.h"
 
@@ -71,7 +73,7 @@ TEST_F(StandbySelectionTest, OldPrimaryIsPreferredUntilItIsConfirmedOrTheOperato
     const auto next = plan_protection_change(record_, sites_, ProtectionMode::kMaximumAvailability, site);
     EXPECT_EQ(is_standby_return_pending(*next), site.empty());
   }
-  const ClusterRecord next = plan_standby_return(record_, find_preferred_standby(record_, statuses_));
+  const ClusterRecord next = plan_standby_return(record_, list_preferred_standbys(record_, statuses_).at(0));
   EXPECT_EQ(next.configuration.synchronous_site, "a");
   EXPECT_TRUE(next.allows_unlisted_standby);
   EXPECT_FALSE(confirm_synchronous_standby(next).allows_unlisted_standby);
@@ -84,9 +86,10 @@ TEST_F(StandbySelectionTest, ReturningStandbyIsReplaceableAfterAFurtherEpochOfTh
   next.promotion = Promotion{++last_promotion_id_, "b", PromotionReason::kRestart, true, true};
   store_record(begin_epoch(next, sites_, statuses_));
   for (const SiteTopology& site : sites_) adopt_record(site.name);
-  EXPECT_EQ(find_better_standby(plan_standby_return(record_, find_preferred_standby(record_, statuses_)),
-                                sites_, statuses_),
-            "c");
+  EXPECT_EQ(
+      find_better_standby(plan_standby_return(record_, list_preferred_standbys(record_, statuses_).at(0)),
+                          sites_, statuses_),
+      "c");
 }
 
 TEST_F(StandbySelectionTest, FollowsTheOrderOfTheList) {
@@ -98,10 +101,10 @@ TEST_F(StandbySelectionTest, FollowsTheOrderOfTheList) {
   EXPECT_EQ(select_store_leader_site(record_), "d");
   promote_site("b");
   EXPECT_EQ(record_.configuration.synchronous_site, "d");
-  EXPECT_EQ(find_preferred_standby(record_, statuses_), "a");
+  EXPECT_EQ(list_preferred_standbys(record_, statuses_), std::vector<std::string>{"a"});
   EXPECT_FALSE(confirm_synchronous_standby(record_).allows_unlisted_standby);
   statuses_.erase("a");
-  EXPECT_EQ(find_preferred_standby(record_, statuses_), "");
+  EXPECT_TRUE(list_preferred_standbys(record_, statuses_).empty());
 }
 
 TEST_F(StandbySelectionTest, RefusesAnInvalidList) {
@@ -122,6 +125,36 @@ TEST_F(RoleRulesTest, LaggingSiteIsPreferredToTheFailedPrimary) {
   EXPECT_EQ(find_better_standby(record_, sites_, statuses_), std::nullopt);
   adopt_record("a");
   EXPECT_EQ(find_better_standby(record_, sites_, statuses_), "a");
+}
+
+TEST_F(StandbySelectionTest, CurrentSiteIsPreferredToAnEarlierPrimaryThatHasNotExported) {
+  sites_.push_back({"d", 2});
+  statuses_["d"] = statuses_["c"];
+  store_record(*plan_protection_change(record_, sites_, ProtectionMode::kMaximumProtection, "b", {"b", "d"}));
+  set_tails("a", 14, 14);
+  promote_site("b");
+  for (const char* site : {"c", "d"}) adopt_record(site);
+  statuses_.erase("b");
+  promote_site("d");
+  EXPECT_EQ(record_.configuration.synchronous_site, "c");
+}
+
+TEST_F(StandbySelectionTest, SiteUnderMaintenanceDoesNotBecomeTheStandby) {
+  record_.maintenance_sites.push_back({"c"});
+  statuses_.erase("a");
+  promote_site("b");
+  EXPECT_EQ(record_.configuration.synchronous_site, "a");
+
+  store_record(*plan_protection_change(record_, sites_, ProtectionMode::kMaximumPerformance, ""));
+  record_.maintenance_sites.push_back({"a"});
+  EXPECT_THAT(get_refusal(plan_protection_change(record_, sites_, ProtectionMode::kMaximumAvailability, "")),
+              testing::HasSubstr("site a is under maintenance"));
+}
+
+TEST_F(StandbySelectionTest, LaggingSiteIsNoCurrentCandidate) {
+  EXPECT_TRUE(is_current_standby_candidate(record_, "c", statuses_));
+  set_tails("a", 10, 2010);
+  EXPECT_FALSE(is_current_standby_candidate(record_, "c", statuses_));
 }
 
 }  // namespace

@@ -63,11 +63,14 @@ std::vector<std::string> split_site_list(const std::string& list) {
   return absl::StrSplit(list, ',');
 }
 
-// The first of `sites` that can become the synchronous standby, or else the first but the primary, whose
-// check then gives the refusal. `sites` is not empty.
+// The first of `sites` that can become the synchronous standby at once, or else after its backlog, or else
+// the first but the primary, whose check then gives the refusal. `sites` is not empty.
 std::string select_listed_standby(const ClusterState& state, std::vector<std::string> sites) {
   const ClusterConfiguration& configuration = state.record->configuration;
   std::erase(sites, configuration.primary_site);
+  for (const std::string& name : sites) {
+    if (is_current_standby_candidate(*state.record, name, state.statuses)) return name;
+  }
   const auto site = std::ranges::find_if(sites, [&](const std::string& name) {
     return check_new_synchronous_standby(*state.record, name, state.statuses).has_value();
   });

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMaxElectionDuration = 5s;
 
 struct MaintenancePlan {
+  MaintenanceEntry entry;
   std::string primary_site;
   std::string synchronous_site;  // Empty if commits wait for no standby.
 };
@@ -29,52 +30,69 @@ Result<> check_store_majority_without(const ClusterState& state, const std::stri
                     voter_count, state.store_members.size());
 }
 
-// Each change of the synchronous standby moves etcd's leader, and meanwhile a member may report no leader.
-Task<Result<ClusterState>> wait_for_store_majority_without(OperatorContext& context, std::string site) {
-  const TimePoint deadline = context.loop.get_time() + kMaxElectionDuration;
-  while (true) {
-    ClusterStatus status = co_await context.collector.fetch_status();
-    Result<> result = status.state.check_record_found();
-    if (result) result = check_store_majority_without(status.state, site);
-    if (result) co_return std::move(status.state);
-    if (context.loop.get_time() < deadline) result = co_await context.wait_before_retry(result.error());
-    if (!result) co_return tl::unexpected(result.error());
-  }
-}
-
-// The first usable site in the order of the list, and then by distance, other than the excluded ones.
-Result<std::string> select_substitute(const ClusterState& state, const std::vector<SiteTopology>& sites,
+// The first usable site in the order of the list, and then by distance, to which `source_site` can ship redo.
+Result<std::string> select_substitute(const ClusterStatus& status, const std::vector<SiteTopology>& sites,
                                       std::string_view role, const std::string& site,
-                                      const std::string& other_excluded_site) {
-  ClusterRecord record = *state.record;
+                                      const std::string& source_site) {
+  const SiteStatuses& statuses = status.state.statuses;
+  ClusterRecord record = *status.state.record;
+  const auto select_site = [&]() -> std::optional<std::string> {
+    std::string substitute = record.configuration.synchronous_site;
+    if (!check_standby_candidate(record, substitute, statuses))
+      substitute = select_synchronous_site(record, sites, statuses);
+    return check_standby_candidate(record, substitute, statuses) ? std::optional(substitute) : std::nullopt;
+  };
   record.maintenance_sites.push_back({site});
-  record.maintenance_sites.push_back({other_excluded_site});
-  std::string substitute = record.configuration.synchronous_site;
-  if (!check_standby_candidate(record, substitute, state.statuses))
-    substitute = select_synchronous_site(record, sites, state.statuses);
-  if (check_standby_candidate(record, substitute, state.statuses)) return substitute;
-  return make_error(ErrorCode::kConflict, "no site can replace site {} as the {}; see `redoguard status`",
-                    site, role);
+  record.maintenance_sites.push_back({source_site});
+  const std::optional<std::string> usable_site = select_site();
+  if (!usable_site)
+    return make_error(ErrorCode::kConflict, "no site can replace site {} as the {}; see `redoguard status`",
+                      site, role);
+  for (const std::string& other :
+       std::ranges::find(status.sites, source_site, &SiteReport::name)->unreachable_sites)
+    record.maintenance_sites.push_back({other});
+  if (std::optional<std::string> substitute = select_site()) return std::move(*substitute);
+  return make_error(ErrorCode::kUnavailable,
+                    "no site can replace site {} as the {}: site {} cannot reach site {}", site, role,
+                    source_site, *usable_site);
 }
 
 // Refuses before anything changes, unless commits stay protected throughout.
-Result<MaintenancePlan> plan_maintenance(const ClusterState& state, const std::vector<SiteTopology>& sites,
+Result<MaintenancePlan> plan_maintenance(const ClusterStatus& status, const std::vector<SiteTopology>& sites,
                                          const std::string& site) {
+  const ClusterState& state = status.state;
+  Result<> result = state.check_record_found();
+  if (result) result = check_store_majority_without(state, site);
+  if (!result) return tl::unexpected(result.error());
   const ClusterConfiguration& configuration = state.record->configuration;
   if (!state.statuses.contains(configuration.primary_site))
     return make_error(ErrorCode::kConflict, "the primary, site {}, does not answer",
                       configuration.primary_site);
-  MaintenancePlan plan{configuration.primary_site};
-  if (site == plan.primary_site) {
-    const Result<std::string> primary = select_substitute(state, sites, "primary", site, {});
+  MaintenancePlan plan{{site, site == configuration.primary_site, is_awaited_standby(*state.record, site)},
+                       configuration.primary_site};
+  if (plan.entry.was_primary) {
+    const Result<std::string> primary = select_substitute(status, sites, "primary", site, site);
     if (!primary) return tl::unexpected(primary.error());
     plan.primary_site = *primary;
   }
   if (configuration.protection_mode == ProtectionMode::kMaximumPerformance) return plan;
-  return select_substitute(state, sites, "synchronous standby", site, plan.primary_site)
+  return select_substitute(status, sites, "synchronous standby", site, plan.primary_site)
       .map([&](std::string standby) {
-        return MaintenancePlan{plan.primary_site, std::move(standby)};
+        return MaintenancePlan{plan.entry, plan.primary_site, std::move(standby)};
       });
+}
+
+// Each change of the synchronous standby moves etcd's leader, and meanwhile a member may report no leader. A
+// site that has just restarted is unreachable until the next poll.
+Task<Result<MaintenancePlan>> wait_for_maintenance_plan(OperatorContext& context, std::string site) {
+  const TimePoint deadline = context.loop.get_time() + kMaxElectionDuration;
+  while (true) {
+    const ClusterStatus status = co_await context.collector.fetch_status();
+    Result<MaintenancePlan> plan = plan_maintenance(status, context.sites, site);
+    if (plan || context.loop.get_time() >= deadline) co_return plan;
+    const Result<> retry = co_await context.wait_before_retry(plan.error());
+    if (!retry) co_return tl::unexpected(retry.error());
+  }
 }
 
 std::string describe_roles(const std::string& primary_site, const std::string& synchronous_site) {
@@ -135,19 +153,15 @@ Task<Result<ClusterRecord>> OperatorClient::replace_synchronous_standby(ChangeMa
 Task<OperatorClient::Outcome> OperatorClient::run_maintenance_start(std::string site) {
   if (const Result<> result = context_.check_site_name(site); !result)
     co_return tl::unexpected(result.error());
-  const Result<ClusterState> state = co_await wait_for_store_majority_without(context_, site);
-  if (!state) co_return tl::unexpected(state.error());
-  const Result<MaintenancePlan> plan = plan_maintenance(*state, context_.sites, site);
+  const Result<MaintenancePlan> plan = co_await wait_for_maintenance_plan(context_, site);
   if (!plan) co_return tl::unexpected(plan.error());
   const std::string roles = describe_roles(plan->primary_site, plan->synchronous_site);
   if (context_.settings.is_dry_run)
     co_return fmt::format("during the maintenance of site {}, {}", site, roles);
-  const ClusterRecord& initial_record = *state->record;
-  const bool is_primary = initial_record.configuration.primary_site == site;
-  ChangeMaintenance request{{site, is_primary, is_awaited_standby(initial_record, site)}, true};
+  ChangeMaintenance request{plan->entry, true};
   // First, so that a repeated command still knows the roles to restore.
   Result<ClusterRecord> record = co_await request_maintenance_change(request);
-  if (record && is_primary) {
+  if (record && plan->entry.was_primary) {
     const Outcome switchover = co_await run_switchover(plan->primary_site);
     if (!switchover) co_return switchover;
   }

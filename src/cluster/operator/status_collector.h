@@ -51,7 +51,8 @@ struct SiteReport {
   std::optional<Duration> apply_lag;           // The age of the published commit point.
   std::optional<StreamIndex> limiting_stream;  // The stream that holds back the merge.
   std::vector<StreamReport> streams;
-  uint32_t instance_count = 0;  // In the configuration file.
+  uint32_t instance_count = 0;                 // In the configuration file.
+  std::vector<std::string> unreachable_sites;  // From one of its instances.
 
   // For holds_all_commits and needs_seed, which are also false if the site cannot be asked.
   [[nodiscard]] std::optional<bool> get_known_value(bool value) const {

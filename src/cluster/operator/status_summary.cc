@@ -82,6 +82,8 @@ SiteReport describe_site(const ClusterState& state, const std::string& site,
   if (status == nullptr) return report;
 
   report.role = get_role_name(record, site, *status);
+  for (const auto& [instance, links] : responses.at(site).links)
+    std::ranges::copy(links.unreachable_sites, std::back_inserter(report.unreachable_sites));
   if (status->storage.view.is_disk_full) add_reason(report, fmt::format("the disk of site {} is full", site));
   if (!status->storage.corruptions.is_empty()) {
     add_reason(report, fmt::format("the storage of site {} is damaged: {}", site,

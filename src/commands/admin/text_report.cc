@@ -2,6 +2,7 @@
 
 #include "cluster/control/maintenance_rules.h"
 #include "cluster/control/protection_terms.h"
+#include "cluster/control/role_rules.h"
 #include "cluster/control/standby_selection.h"
 #include "commands/admin/reports.h"
 #include "common/base/wall_time.h"
@@ -164,11 +165,16 @@ std::string describe_standby_repair(const ClusterStatus& status) {
   const std::string& lost_site = configuration.synchronous_site;
   std::string text = fmt::format("bring site {} back", lost_site);
   const auto substitute = std::ranges::find_if(status.sites, [&](const SiteReport& site) {
-    return site.role == "asynchronous" && check_standby_candidate(record, site.name, status.state.statuses);
+    return site.role == "asynchronous" &&
+           is_current_standby_candidate(record, site.name, status.state.statuses);
   });
   if (substitute != status.sites.end()) {
     // The primary returns to the preceding sites of the list by itself.
     std::vector<std::string> sites = get_standby_sites(record);
+    // The list may name a site that has been removed.
+    std::erase_if(sites, [&](const std::string& site) {
+      return std::ranges::count(status.sites, site, &SiteReport::name) == 0;
+    });
     if (std::ranges::count(sites, substitute->name) == 0) sites.push_back(substitute->name);
     return fmt::format("{}, or run `redoguard set-protection {} --sync-standby {}`", text,
                        get_protection_mode_name(configuration.protection_mode), fmt::join(sites, ","));

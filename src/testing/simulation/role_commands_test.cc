@@ -297,5 +297,18 @@ TEST(RoleCommandsTest, MaintenanceEndsOnlyWhenAnAsynchronousSiteHasCaughtUp) {
   });
 }
 
+TEST(RoleCommandsTest, MaintenanceChangesNothingIfTheNextPrimaryReachesNoStandby) {
+  check_scenario([](Scenario& scenario) {
+    scenario.workload.stop_clients();
+    settle_cluster(scenario);
+    set_grant_cut(scenario, "b", "c", true);
+    scenario.run_for(2s);
+    EXPECT_THAT(run_command(scenario, kRealRun, &OperatorClient::begin_maintenance, "a"),
+                match_failure("site b cannot reach site c"));
+    scenario.expect_primary("a", true);
+    set_grant_cut(scenario, "b", "c", false);
+  });
+}
+
 }  // namespace
 }  // namespace redoguard

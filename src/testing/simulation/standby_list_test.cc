@@ -182,5 +182,28 @@ TEST(StandbyListMutationTest, StandbyOfANewEpochIsNotPromotedBeforeItHoldsTheCut
       make_list_options(Mutation::kIgnorePreviousCut), "promoted without the previous cut");
 }
 
+// A switchover from c makes that unlisted site the standby, while the first listed one lags.
+TEST(StandbyListTest, SecondListedSiteReplacesAnUnlistedStandby) {
+  for (const bool loses_standby : {false, true}) {
+    check_scenario(
+        [&](Scenario& scenario) {
+          scenario.workload.stop_clients();
+          settle_cluster(scenario);
+          const auto standby = observe_standby(scenario);
+          std::ignore = run_command(scenario, {}, &OperatorClient::switch_primary, "c");
+          scenario.set_shipping_cut(true, {"b"});
+          scenario.run_for(1s);
+          std::ignore = run_command(scenario, {}, &OperatorClient::switch_primary, "a");
+          ASSERT_EQ(*standby, "c");
+          scenario.run_for(1s);
+          if (loses_standby) scenario.stop_site("c");
+          wait_for_standby(scenario, *standby, "d", loses_standby ? 500ms : 6s);
+          if (loses_standby) scenario.start_site("c");
+          scenario.set_shipping_cut(false, {"b"});
+        },
+        make_list_options());
+  }
+}
+
 }  // namespace
 }  // namespace redoguard
