@@ -9,6 +9,7 @@ import pytest
 from faults.scenario import wait_for_writable_primary
 from faults.test_exports import promote_c
 from harness import wait_until
+from operations.backups import Backup, commit_statement
 
 INSERT = "INSERT INTO bank.entries (state, details) VALUES ('open', '{\"a\": 1}') RETURNING entry_id"
 
@@ -86,3 +87,22 @@ def test_no_value_is_issued_twice_after_forced_failovers(start_cluster):
     assert abs(fork_ids[0] - new_ids[0]) > 47_000_000
     tickets += take_tickets(cluster, "a.1", 720)
     assert len(set(tickets)) == len(tickets)
+
+
+def test_copies_of_a_promoted_database_skip_the_values_of_lost_commits(start_cluster):
+    cluster = start_cluster(instance_count=1)
+    scn = commit_statement(cluster, "CREATE SEQUENCE tickets")
+    wait_until(lambda: (cluster.get_status()["sites"]["c"]["published_scn"] or 0) >= scn, "the sequence on c")
+    cluster.run_dev("kill", "c.1")
+    lost_tickets = take_tickets(cluster, "a.1", 3)
+    promote_c(cluster)
+    cluster.wait_for_primary("c")
+    with cluster.connect("c.1") as connection:
+        ((last_value,),) = connection.execute("SELECT last_value FROM tickets")
+    assert last_value >= max(lost_tickets)
+    backup = Backup(cluster)
+    backup.run_command()
+    assert take_tickets(cluster, "c.1", 1) == [last_value + 1]
+    cluster.run_dev("down")
+    scn = backup.get_listing()["series"][-1]["last_scn"]
+    assert backup.query_copy("SELECT nextval('tickets')", "--to-scn", scn) == [(last_value + 1,)]

@@ -204,9 +204,8 @@ void add_view_summaries(SystemRowWriter& writer) {
   }
 }
 
-SequenceState read_sequence_state(SystemSchema& schema, const SequenceDefinition& sequence) {
-  return find_sequence_state(schema.get_store(), sequence.id)
-      .value_or(SequenceState{sequence.initial_value, sequence.is_initial_value_used});
+SequenceState read_shown_state(SystemExecution& execution, const SequenceDefinition& sequence) {
+  return read_sequence_state(execution.schema.get_store(), sequence, execution.context.branch);
 }
 
 void add_sequence_states(SystemRowWriter& writer) {
@@ -215,7 +214,7 @@ void add_sequence_states(SystemRowWriter& writer) {
         !has_privilege(writer.execution, {SecurableKind::kSequence, object.name.name}, privilege::kSelect))
       continue;
     const SequenceState state =
-        read_sequence_state(writer.execution.schema, decode_record<SequenceDefinition>(object.definition));
+        read_shown_state(writer.execution, decode_record<SequenceDefinition>(object.definition));
     writer.add_row({{"sequence_key", object.name.name.get_key()},
                     {"last_value", state.value},
                     {"is_called", state.is_used}});
@@ -243,7 +242,7 @@ void add_sequence_summaries(SystemRowWriter& writer) {
         !has_privilege(writer.execution, {SecurableKind::kSequence, object.name.name},
                        privilege::kSelect | privilege::kUsage))
       continue;
-    if (const SequenceState state = read_sequence_state(writer.execution.schema, sequence); state.is_used)
+    if (const SequenceState state = read_shown_state(writer.execution, sequence); state.is_used)
       writer.set_cells({{"last_value", state.value}});
   }
 }

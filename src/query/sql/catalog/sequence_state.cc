@@ -41,19 +41,21 @@ std::optional<NamedSequence> find_committed_sequence(TreeStore& store, const Nam
   return std::nullopt;
 }
 
-}  // namespace
+// Positions are those of sequence_share.h.
+struct RemainingPositions {
+  SequenceState state;
+  __int128_t direction = 1;
+  __int128_t step = 1;
+  SequenceShare available;             // From the next value to the limit.
+  std::optional<SequenceShare> share;  // The next one of the branch, if it begins before the limit.
+};
 
-std::optional<SequenceState> find_sequence_state(TreeStore& store, uint64_t sequence_id) {
-  const std::optional<ByteSpan> row = store.find_value(kCatalogTree, make_state_key(sequence_id));
-  return row ? std::optional(decode_record<SequenceState>(*row)) : std::nullopt;
-}
-
-SequenceRange reserve_sequence_values(TreeStore& store, const SequenceDefinition& sequence,
-                                      uint64_t max_count, const HistoryBranch& branch) {
+RemainingPositions find_remaining_positions(TreeStore& store, const SequenceDefinition& sequence,
+                                            const HistoryBranch& branch) {
   SequenceState state = find_sequence_state(store, sequence.id)
                             .value_or(SequenceState{sequence.initial_value, sequence.is_initial_value_used,
                                                     sequence.root_branch, sequence.initial_value});
-  // A restored database divides the remaining values anew.
+  // A database that a release up to 0.7.0 has restored divides the remaining values anew.
   if (state.branch.database_tag != branch.database_tag) {
     state.origin = state.value;
     state.branch = {branch.database_tag};
@@ -66,21 +68,42 @@ SequenceRange reserve_sequence_values(TreeStore& store, const SequenceDefinition
                                                                : HistoryBranch{branch.database_tag},
       get_position(sequence.initial_limit) + 1,
       sequence.initial_increment * __int128_t{sequence.initial_increment > 0 ? 1 : -1}};
-  const int64_t limit = direction > 0 ? sequence.maximum : sequence.minimum;
-  SequenceShare available{get_position(state.value) + (state.is_used ? step : 0), get_position(limit) + 1};
-  const std::optional<SequenceShare> share = find_next_positions(division, branch, available.begin, step);
-  const bool has_share = share && share->begin < available.end;
+  const SequenceShare available{get_position(state.value) + (state.is_used ? step : 0),
+                                get_position(direction > 0 ? sequence.maximum : sequence.minimum) + 1};
+  std::optional<SequenceShare> share = find_next_positions(division, branch, available.begin, step);
+  if (share && share->begin >= available.end) share.reset();
+  return {state, direction, step, available, share};
+}
+
+}  // namespace
+
+std::optional<SequenceState> find_sequence_state(TreeStore& store, uint64_t sequence_id) {
+  const std::optional<ByteSpan> row = store.find_value(kCatalogTree, make_state_key(sequence_id));
+  return row ? std::optional(decode_record<SequenceState>(*row)) : std::nullopt;
+}
+
+SequenceState read_sequence_state(TreeStore& store, const SequenceDefinition& sequence,
+                                  const HistoryBranch& branch) {
+  const auto [state, direction, step, available, share] = find_remaining_positions(store, sequence, branch);
+  if (state.branch == branch || !share || share->begin == available.begin) return state;
+  return {static_cast<int64_t>(state.origin + (share->begin - step) * direction), true, branch, state.origin};
+}
+
+SequenceRange reserve_sequence_values(TreeStore& store, const SequenceDefinition& sequence,
+                                      uint64_t max_count, const HistoryBranch& branch) {
+  auto [state, direction, step, available, share] = find_remaining_positions(store, sequence, branch);
   if (sequence.is_cyclic) {
     // It uses the whole range, and only avoids repeating the lost values at once.
-    if (has_share && state.branch != branch) available.begin = share->begin;
+    if (share && state.branch != branch) available.begin = share->begin;
     if (available.begin >= available.end)
-      available.begin = get_position(direction > 0 ? sequence.minimum : sequence.maximum);
-  } else if (has_share) {
+      available.begin =
+          ((direction > 0 ? sequence.minimum : sequence.maximum) - __int128_t{state.origin}) * direction;
+  } else if (share) {
     available = {share->begin, std::min(share->end, available.end)};
   } else if (available.begin >= available.end) {
     throw_error(sqlstate::kSequenceGeneratorLimitExceeded,
                 "nextval: reached {} value of sequence \"{}\" ({})", direction > 0 ? "maximum" : "minimum",
-                sequence.name, limit);
+                sequence.name, direction > 0 ? sequence.maximum : sequence.minimum);
   } else {
     throw_error(sqlstate::kSequenceGeneratorLimitExceeded,
                 "nextval: the remaining values of sequence \"{}\" are reserved for forced failovers or may "

@@ -20,6 +20,11 @@ struct SequenceState {
 // nullopt before the first reservation.
 [[nodiscard]] std::optional<SequenceState> find_sequence_state(TreeStore& store, uint64_t sequence_id);
 
+// The state as clients see it. After a forced promotion it is just before the share of `branch`, so that a
+// copy of the database repeats no value of the lost commits.
+[[nodiscard]] SequenceState read_sequence_state(TreeStore& store, const SequenceDefinition& sequence,
+                                                const HistoryBranch& branch);
+
 // Reserves between 1 and `max_count` values from the share of `branch`; throws 2200H if none remains.
 [[nodiscard]] SequenceRange reserve_sequence_values(TreeStore& store, const SequenceDefinition& sequence,
                                                     uint64_t max_count, const HistoryBranch& branch);
