@@ -4,7 +4,7 @@
 
 **Cause.** The claim was named only by the catalog's identifier.
 
-**Fix.** Its name also depends on the location: the inode and birth time of a directory, or the endpoint and URL in an object store. A claim of 0.7.0 keeps its name while its path matches.
+**Fix.** Its name also depends on the location: the inode and birth time of a directory, or the endpoint and URL in an object store. A claim of 0.7.0 with the same path keeps its name until the upgrade is finalized, and is then replaced. At first it was kept for good, so a later rename left it behind, as a model's test of the fix showed.
 
 **Failed attempts.** My first fix only refused `--release` under another path, which left the worse case of a second follower. The path cannot name the claim, because a copy on another machine usually has the same one. The host name changes with each restart of a container.
 

@@ -13,6 +13,7 @@
 #include "commands/backup/file_checker.h"
 #include "commands/backup/instance_status.h"
 #include "commands/backup/redo_copier.h"
+#include "commands/backup/restore_plan.h"
 #include "commands/backup/source_selection.h"
 #include "commands/backup/topology_watcher.h"
 #include "common/base/wall_time.h"
@@ -138,8 +139,6 @@ class Archiver {
     const Scn previous_scn = get_series().last_scn;
     const bool was_copying_full_base = !was_restorable && !get_base().reuses_values;
     advance_last_scn(record, appliers);
-    // The process has adopted the version of each response.
-    directory_.raise_cluster_version(get_active_version());
     directory_.commit_changes();
     if (was_copying_full_base && get_series().is_restorable(get_base())) {
       needs_full_base_ = false;
@@ -188,12 +187,24 @@ class Archiver {
           "directory={} holds the backup of another database: database_id={} expected_database_id={}",
           directory_.get_path().string(), catalog_.database_id, database_id);
     }
-    if (claim_id_ == 0) claim_id_ = select_claim_id(state_, directory_);
+    // The process has adopted the version of each response.
+    directory_.raise_cluster_version(get_active_version());
+    if (get_active_version() != kFirstClusterVersion) {
+      claim_id_ = get_location_claim_id(directory_);
+      release_replaced_claims(cluster_, state_, directory_);
+    } else if (claim_id_ == 0) {
+      claim_id_ = select_claim_id(state_, directory_);
+    }
     if (adopt_record(catalog_, *state_.record)) {
       const Series* series = catalog_.find_open_series();
       if (full_base_scn_ > (series == nullptr ? Scn{} : series->last_scn)) needs_full_base_ = true;
       commit_structure();
       page_checker_.restart_check(catalog_.series.empty() ? Scn{} : get_series().last_scn);
+    }
+    if (const Series* series = catalog_.find_open_series();
+        series != nullptr && exceeds_epoch_limit(*series)) {
+      close_series_with_gap("a restore could not hold the cuts of all epochs");
+      commit_structure();
     }
     if (target_epoch_id_ == state_.record->get_epoch_id() ||
         !shows_all_acknowledged_commits(state_, leased_epoch_id_))
@@ -276,16 +287,20 @@ class Archiver {
 
   void record_gap() {
     if (!gap_time_) gap_time_ = Clock::now();
+    if (catalog_.is_followed && list_possible_sources().size() < config_.sites.size() &&
+        Clock::now() - *gap_time_ < kGapDelay)
+      throw SiteError(ErrorCode::kUnavailable, "no reachable site retains the redo after SCN {}",
+                      get_series().last_scn);
+    close_series_with_gap("no site retains the redo");
+  }
+
+  void close_series_with_gap(std::string_view reason) {
     const Scn scn = get_series().last_scn;
-    if (catalog_.is_followed) {
-      if (list_possible_sources().size() < config_.sites.size() && Clock::now() - *gap_time_ < kGapDelay)
-        throw SiteError(ErrorCode::kUnavailable, "no reachable site retains the redo after SCN {}", scn);
-      catalog_.last_gap = BackupGap{scn, get_wall_time()};
-    }
-    spdlog::log(catalog_.is_followed ? spdlog::level::err : spdlog::level::info,
-                "gap: no site retains the redo after SCN {} ({}); nothing can be restored from there to the "
-                "end of the next base backup",
-                scn, format_wall_time(get_series().last_time));
+    if (catalog_.is_followed) catalog_.last_gap = BackupGap{scn, get_wall_time()};
+    spdlog::log(
+        catalog_.is_followed ? spdlog::level::err : spdlog::level::info,
+        "gap: {} after SCN {} ({}); nothing can be restored from there to the end of the next base backup",
+        reason, scn, format_wall_time(get_series().last_time));
     close_series(catalog_);
   }
 
@@ -311,7 +326,7 @@ class Archiver {
       needs_base_ = false;
       return false;
     }
-    if (needs_base_) return true;
+    if (needs_base_ || nears_epoch_limit(get_series())) return true;
     // Otherwise a check that takes longer than `base_interval` would prevent every expiry.
     if (is_verifying_for_expiry() || (expirer_ && has_unchecked_files())) return false;
     return options_.follows && get_base_age() >= options_.base_interval;
@@ -463,7 +478,9 @@ class Archiver {
     BaseBackup& base = get_base();
     base.checkpoint.page_scn_limit = std::max(base.get_first_scn(), source.storage.checkpoint.page_scn_limit);
     base.deletion_scn = std::max(base.deletion_scn, source.storage.deletion_scn);
-    base.end_time = get_newest_time(source.get_tails());
+    // The pages of a site that has just been seeded are newer than its redo.
+    const bool lags = source.get_durable_vector().get_maximum() < base.get_first_scn();
+    base.end_time = lags ? get_newest_redo_time(state_) : get_newest_time(source.get_tails());
     base_end_time_ = Clock::now();
   }
 

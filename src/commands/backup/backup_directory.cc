@@ -18,6 +18,9 @@ constexpr ByteSpan kCatalogContext = "catalog";
 // More files than a writer creates between two commits.
 constexpr uint64_t kWriterFileNumberGap = 1'000'000;
 
+// The numbers of the files that are written after an upgrade start at this multiple of its cluster version.
+constexpr uint64_t kVersionFileNumberFactor = 1'000'000'000'000;
+
 struct CatalogPrefix {
   uint32_t checksum;  // Of the rest of the file.
   uint32_t format_version;
@@ -116,6 +119,23 @@ void BackupDirectory::load_catalog() {
         throw BackupError(error.get_code(), "{}; {}", catalog_damage_, error.what());
       catalog_damage_ = error.what();
     }
+  }
+}
+
+void BackupDirectory::raise_cluster_version(ClusterVersion version) {
+  if (version <= cluster_version_) return;
+  const uint64_t first_number = version * kVersionFileNumberFactor;
+  const auto precedes_upgrade = [&](const BaseBackup& base) {
+    const FileSizes files = list_base_files(base);
+    return base.is_copied && (files.empty() || files.rbegin()->first < first_number);
+  };
+  if (std::ranges::none_of(catalog_.series, [&](const Series& series) {
+        return std::ranges::any_of(series.bases, precedes_upgrade);
+      })) {
+    cluster_version_ = version;
+  } else if (catalog_.last_file_number < first_number) {
+    // A sum keeps the distance from the numbers of a previous writer.
+    catalog_.last_file_number += first_number;
   }
 }
 

@@ -19,11 +19,11 @@ class BackupDirectory {
   [[nodiscard]] std::string get_location_identity() const { return store_->get_location_identity(); }
   [[nodiscard]] Catalog& get_catalog() { return catalog_; }
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
-  // No data in the backup has a later version.
+  // A release must support it to read the backup.
   [[nodiscard]] ClusterVersion get_cluster_version() const { return cluster_version_; }
-  void raise_cluster_version(ClusterVersion version) {
-    cluster_version_ = std::max(cluster_version_, version);
-  }
+  // Takes effect only once no base backup from before the first call with `version` remains, because those
+  // are the way back to the previous release.
+  void raise_cluster_version(ClusterVersion version);
   // Describes a copy of the catalog that could not be read; empty if there is none.
   [[nodiscard]] const std::string& get_catalog_damage() const { return catalog_damage_; }
   // See BlockReader for `previous`.

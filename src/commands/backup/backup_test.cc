@@ -200,6 +200,40 @@ TEST_F(BackupTest, VerificationFindsEveryChangedByte) {
   }
 }
 
+TEST_F(BackupTest, KeepsItsClusterVersionWhileABaseFromBeforeTheUpgradeRemains) {
+  const auto get_version_after_raise = [&] {
+    directory.raise_cluster_version(7);
+    directory.commit_changes();
+    return BackupDirectory(path, Access::kRead).get_cluster_version();
+  };
+  add_base(1);
+  add_pages({{1}}, 'a');
+  add_redo(2);
+  EXPECT_EQ(get_version_after_raise(), kFirstClusterVersion);
+  add_base(2);
+  add_pages({}, 'b', {{{1}, {2}}});
+  add_redo(3);
+  EXPECT_EQ(get_version_after_raise(), kFirstClusterVersion);
+  expire_backups(make_position(3).time);
+  EXPECT_EQ(get_version_after_raise(), 7);
+}
+
+TEST_F(BackupTest, EpochsAfterTheNewestBaseAreLimited) {
+  add_base(1);
+  add_redo(2);
+  const auto add_epochs = [&](int count) {
+    for (; count > 0; --count) add_epoch(2);
+  };
+  add_epochs(349);
+  EXPECT_FALSE(nears_epoch_limit(get_series()));
+  add_epochs(350);
+  EXPECT_TRUE(nears_epoch_limit(get_series()) && !exceeds_epoch_limit(get_series()));
+  add_epochs(1);
+  EXPECT_TRUE(exceeds_epoch_limit(get_series()));
+  add_base(2);
+  EXPECT_FALSE(nears_epoch_limit(get_series()));
+}
+
 TEST_F(BackupTest, RefusesALaterFormatVersion) {
   std::string content = read_small_file(path / "catalog-1").value();
   store_unaligned(&content[4], uint32_t{5});

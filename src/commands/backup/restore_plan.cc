@@ -28,7 +28,23 @@ RestorePlan make_plan(const Catalog& catalog, const Series& series, const BaseBa
   return {series, base, scn, epoch, target_id, target_id ^ (uint64_t{base_checksum} << 32)};
 }
 
+// Since the base backup that a restore to the end of `series` uses, or else since the unfinished one.
+size_t count_replayed_epochs(const Series& series) {
+  const BaseBackup* base = series.find_base(series.last_scn);
+  const Scn scn = (base == nullptr ? series.bases.back() : *base).checkpoint.scn;
+  return std::ranges::count_if(series.decode_record().configuration.cuts,
+                               [&](const EpochCut& cut) { return cut.get_last_scn() > scn; });
+}
+
 }  // namespace
+
+bool nears_epoch_limit(const Series& series) {
+  return count_replayed_epochs(series) >= AgentSettings().max_epoch_count / 2;
+}
+
+bool exceeds_epoch_limit(const Series& series) {
+  return count_replayed_epochs(series) >= AgentSettings().max_epoch_count;
+}
 
 RestorePlan plan_restore(const BackupDirectory& directory, const RestoreTarget& target) {
   const Catalog& catalog = directory.get_catalog();

@@ -33,5 +33,10 @@ struct RestorePlan {
 // target.
 [[nodiscard]] ClusterRecord make_restored_record(const RestorePlan& plan, const Config& config,
                                                  const SiteStatus& copy, WallTime now);
+// The record of a restored database needs the cut of each epoch after its base backup, and has a limited
+// size. These tell whether a new base backup is due for that reason, and whether `series` must not be
+// continued.
+[[nodiscard]] bool nears_epoch_limit(const Series& series);
+[[nodiscard]] bool exceeds_epoch_limit(const Series& series);
 
 }  // namespace redoguard::backup

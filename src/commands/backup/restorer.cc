@@ -87,10 +87,6 @@ class Restorer {
     ClusterState state = cluster_.fetch_state();
     check_target(state);
     if (state.record && state.record->is_initialized) return false;
-    // The sites adopt it with the next request. A cluster with a database must not, which would finalize its
-    // upgrade.
-    get_value(get_process_versions().adopt_version(
-        std::max(directory_.get_cluster_version(), get_active_version())));
     std::deque<SiteLoader> loaders;
     DatabaseId database_id =
         make_restored_database_id(plan_.series.decode_record(), cluster_.generate_identifier());
