@@ -1,6 +1,7 @@
 """Regular expressions and SIMILAR TO against PostgreSQL."""
 
 import random
+import re
 
 LISTED_CASES = [
     ("银行 ABC 123", r"[^\x4e00-\x9fa5]"),
@@ -22,6 +23,10 @@ OPERANDS = [*"aaabbA1-é..", "[ab]", "[^a]", "[^b1]", "[A-a]", r"[\W1]", r"\d", 
 CONSTRAINTS = ["^", "$", r"\y", r"\Y", r"\A", r"\Z"]
 QUANTIFIERS = ["*", "+", "?", "{2}", "{0}", "{1,1}", "{0,2}", "{1,3}", "{2,}"]
 TOKENS = [*"ab-]^[[]](){},1*+?|.%_$\\#é", *r"""[:alpha:] [:upper:] [:x \d \] \u0061 #" 2}""".split()]
+# Includes every generated pattern with a form that only RedoGuard accepts.
+EXTENDED_SYNTAX = re.compile(
+    r"\[.*(\\d|:\]|-.+)-|\{\d+(,\d*)?(?![\d,]*\})|\{\d+,\d*,|[$^][*+?{]|\{[\d,]*\d{3}"
+)
 QUERIES = [
     "SELECT regexp_match($1::text, $2::text, $3::text)",
     r"SELECT regexp_replace($1::text, $2::text, '<\&|\1>', $3::text || 'g')",
@@ -66,6 +71,21 @@ def test_listed_patterns(comparison):
     comparison.assert_no_difference(len(LISTED_CASES) * 6)
 
 
+def test_forms_that_an_earlier_release_accepted_keep_their_meaning(shared_cluster):
+    with shared_cluster.connect("a.1") as connection:
+        for pattern, expected in [
+            (r"[\w-.]+", "a-b.c"),
+            ("[a-a-b]+", "a-b"),
+            ("[a-z]{1,320}", "a"),
+            ("@{1", "@{1"),
+            ("^*c", "c"),
+            (r"\x{62}", "b"),
+            ("[[:^alpha:]]+$", "@{1"),
+        ]:
+            row = connection.execute("SELECT substring('a-b.c@{1' FROM %s::text)", [pattern]).fetchone()
+            assert row == (expected,), pattern
+
+
 def test_generated_patterns(comparison, seed):
     generator = random.Random(seed)
     for _ in range(300):
@@ -79,6 +99,8 @@ def test_generated_syntax(comparison, seed):
     generator = random.Random(seed)
     for _ in range(300):
         pattern = "".join(generator.choices(TOKENS, k=generator.randrange(1, 7)))
+        if EXTENDED_SYNTAX.search(pattern):
+            continue
         text = "".join(generator.choices("ab-]^[{1A%_\\é", k=generator.randrange(1, 5)))
         for query in [
             "SELECT regexp_replace($1::text, $2::text, '<\\&>', 'gi')",

@@ -14,7 +14,8 @@ namespace {
 
 constexpr uint32_t kMaxCodePoint = 0x10FFFF;
 constexpr uint32_t kMaxEscapedCodePoint = 0x7FFFFFFE;
-constexpr size_t kMaxRepetitionCount = 255;
+constexpr size_t kMaxHexadecimalDigitCount = 255;
+constexpr size_t kMaxRepetitionCount = 1000;
 constexpr size_t kMaxGroupDepth = 100;
 
 [[noreturn]] void throw_unsupported_regex(std::string_view part) {
@@ -120,8 +121,11 @@ class RegexParser {
   }
 
   [[nodiscard]] bool is_at_quantifier() const {
-    return rest_.find_first_of("*+?") == 0 ||
-           (rest_.size() > 1 && rest_[0] == '{' && absl::ascii_isdigit(rest_[1]));
+    if (rest_.empty() || rest_[0] != '{') return rest_.substr(0, 1).find_first_of("*+?") == 0;
+    std::string_view bound = rest_.substr(1);
+    if (take_characters(bound, kDigits).empty()) return false;
+    if (bound.starts_with(',')) take_characters(bound = bound.substr(1), kDigits);
+    return bound.starts_with('}');
   }
 
   [[nodiscard]] bool is_at_branch_end() const { return rest_.empty() || rest_[0] == '|' || rest_[0] == ')'; }
@@ -147,10 +151,9 @@ class RegexParser {
   RegexAtom parse_atom(size_t depth) {
     if (is_at_quantifier()) throw_invalid_regex("quantifier operand invalid");
     RegexAtom atom{.begin = result_.text.size()};
-    const bool is_constraint = parse_constraint();
-    if (!is_constraint) parse_operand(atom, depth);
+    if (!parse_constraint()) parse_operand(atom, depth);
     atom.operand_end = result_.text.size();
-    if (!is_constraint && is_at_quantifier()) parse_quantifier(atom);
+    if (is_at_quantifier()) parse_quantifier(atom);
     atom.end = result_.text.size();
     return atom;
   }
@@ -205,7 +208,6 @@ class RegexParser {
   void parse_bracket(CharacterSet& set) {
     const auto is_at_range = [this] { return rest_.starts_with('-') && !rest_.starts_with("-]"); };
     for (bool is_first = true; is_first || !take_prefix("]"); is_first = false) {
-      if (!is_first && is_at_range()) throw_invalid_regex("invalid character range");
       const Element first = parse_bracket_element();
       if (!is_at_range() || !std::holds_alternative<uint32_t>(first)) {
         add_element(first, set);
@@ -228,7 +230,9 @@ class RegexParser {
     if (!take_prefix("[:")) return take_code_point();
     const size_t size = rest_.find(":]");
     if (size == std::string_view::npos) throw_invalid_regex("brackets [] not balanced");
-    return make_named_class(take_bytes(rest_, size + 2).substr(0, size));
+    const std::string_view name = take_bytes(rest_, size + 2).substr(0, size);
+    return name.starts_with('^') ? make_named_class(name.substr(1)).make_complement()
+                                 : make_named_class(name);
   }
 
   // After the backslash.
@@ -242,7 +246,12 @@ class RegexParser {
       const CharacterSet set = make_named_class(std::array{"digit", "space", "word"}.at(index % 3));
       return index < 3 ? set : set.make_complement();
     }
-    if (letter == 'x') return parse_hexadecimal(1, kMaxRepetitionCount);
+    if (letter == 'x' && take_prefix("{")) {
+      const uint32_t code_point = parse_hexadecimal(1, kMaxHexadecimalDigitCount);
+      if (!take_prefix("}")) throw_invalid_regex("invalid escape \\ sequence");
+      return code_point;
+    }
+    if (letter == 'x') return parse_hexadecimal(1, kMaxHexadecimalDigitCount);
     if (letter == 'u') return parse_hexadecimal(4, 4);
     if (letter == 'U') return parse_hexadecimal(8, 8);
     if (absl::ascii_isdigit(letter) || letter == 'c' || letter == 'm' || letter == 'M')

@@ -2,6 +2,9 @@
 
 // Parses PostgreSQL's advanced regular expressions, and spells each part in RE2's syntax with explicit
 // character sets, so that no class, escape or case rule of RE2 applies.
+//
+// Definitions that 0.7.0 stored can have forms that PostgreSQL rejects, so these stay valid: `[\w-.]`, counts
+// up to 1,000, `a{1`, `^*`, `\x{41}` and `[[:^digit:]]`.
 
 #include <optional>
 
