@@ -9,10 +9,10 @@ namespace redoguard {
 
 // If a disk has lost a truncation and the following writes, it has valid frames of the dropped history.
 [[nodiscard]] inline bool is_kept_by_cuts(const IntactFrames& frames, const std::vector<EpochCut>& cuts) {
-  return std::ranges::none_of(cuts, [&](const EpochCut& cut) {
-    return frames.epoch <= cut.epoch && frames.range.stream < cut.ends.size() &&
-           frames.range.end > cut.ends[frames.range.stream].offset;
-  });
+  // Each cut clamps the earlier ones, so the first of the frames' epoch or a later one has the lowest ends.
+  const auto cut = std::ranges::lower_bound(cuts, frames.epoch, {}, &EpochCut::epoch);
+  return cut == cuts.end() || frames.range.stream >= cut->ends.size() ||
+         frames.range.end <= cut->ends[frames.range.stream].offset;
 }
 
 }  // namespace redoguard

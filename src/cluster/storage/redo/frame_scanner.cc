@@ -54,7 +54,20 @@ Task<ValidFrames> FrameScanner::read_valid_frames(RedoOffset offset, RedoOffset 
     return extract_valid_frames(bytes, database_id, stream, start, limit, layout);
   };
   const auto extraction = context_.run_checksum_function(bytes.size(), extract_frames);
-  co_return co_await extraction;
+  const ValidFrames valid = co_await extraction;
+  co_return remove_dropped_frames(valid);
+}
+
+// They are valid in themselves if the disk has lost a truncation and the writes after it.
+ValidFrames FrameScanner::remove_dropped_frames(const ValidFrames& valid) const {
+  StreamPosition end;
+  for (ByteSpan rest = valid.frames.get_span(); !rest.empty();) {
+    const size_t kept_size = valid.frames.size() - rest.size();
+    const FrameHeader header = take_frame(rest, layout_).header;
+    if (context_.is_frame_dropped(header)) return {valid.frames.get_slice(0, kept_size), end};
+    end = header.get_end_position();
+  }
+  return valid;
 }
 
 Task<ValidFrames> FrameScanner::read_next_frames(StreamPosition start, RedoOffset limit,

@@ -29,6 +29,8 @@ class FrameScanner {
   Task<StreamPosition> scan_frames(StreamPosition start, RedoOffset target, RedoOffset limit) const;
 
  private:
+  [[nodiscard]] ValidFrames remove_dropped_frames(const ValidFrames& valid) const;
+
   const RedoContext& context_;
   StreamIndex stream_;
   FrameLayout layout_;

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "cluster/storage/redo/segment_store.h"
+#include "common/protocol/kept_frames.h"
+#include "common/redo/frame.h"
 
 namespace redoguard::storage {
 
@@ -15,6 +17,13 @@ struct RedoContext {
   std::function<void()> on_acceptance;                   // A stream has frames to write.
   std::function<void(bool has_records)> on_tail_change;  // A stream has more durable frames.
   bool are_appends_suspended = false;                    // The role or epoch is changing.
+
+  // Whether the frame is of a history that a cut has dropped. A closed or empty site may hold such frames,
+  // because it gets the cuts before it is truncated.
+  [[nodiscard]] bool is_frame_dropped(const FrameHeader& header) const {
+    const IntactFrames frame{{header.stream, header.offset, header.get_end_position().offset}, header.epoch};
+    return view.record.role >= SiteRole::kStandby && !is_kept_by_cuts(frame, view.record.configuration.cuts);
+  }
 
   // Evaluates `function`, which verifies `size` bytes. A large range would delay appends and lease renewals,
   // so it is verified on checksum_loop.

@@ -6,18 +6,17 @@
 namespace redoguard::storage {
 namespace {
 
-Result<StreamPosition> validate_append(ByteSpan frames, DatabaseId database_id, Epoch epoch,
-                                       StreamIndex stream, const StreamPosition& start) {
-  Result<StreamPosition> end = validate_frames(frames, database_id, stream, start);
-  while (end && !frames.empty()) {
+// `frames` are valid.
+Result<> check_frame_epochs(const RedoContext& context, ByteSpan frames) {
+  const Epoch epoch = context.view.record.configuration.epoch;
+  while (!frames.empty()) {
     const FrameHeader header = take_frame(frames).header;
-    if (header.epoch > epoch) {
-      return make_error(ErrorCode::kConflict,
-                        "frame of a later epoch: thread={} frame_epoch={} site_epoch={}", stream + 1,
-                        header.epoch, epoch);
-    }
+    if (header.epoch <= epoch && !context.is_frame_dropped(header)) continue;
+    return make_error(ErrorCode::kConflict, "frame of {}: thread={} frame_epoch={} site_epoch={}",
+                      header.epoch > epoch ? "a later epoch" : "a dropped history", header.stream + 1,
+                      header.epoch, epoch);
   }
-  return end;
+  return {};
 }
 
 }  // namespace
@@ -129,12 +128,13 @@ Task<> RedoStream::run_append(AppendFrames request, std::optional<PeerId> peer, 
                      stream_ + 1, context_.settings.max_queued_write_size);
   } else if (is_writer(request.token, peer) && !request.frames.empty()) {
     const ClusterConfiguration& configuration = context_.view.record.configuration;
-    const auto validate = [frames = request.frames, database_id = configuration.database_id,
-                           epoch = configuration.epoch, stream = stream_, start = accepted_end_] {
-      return validate_append(frames.get_span(), database_id, epoch, stream, start);
+    const auto validate = [frames = request.frames, database_id = configuration.database_id, stream = stream_,
+                           start = accepted_end_] {
+      return validate_frames(frames.get_span(), database_id, stream, start);
     };
     const auto validation = context_.run_checksum_function(request.frames.size(), validate);
     end = co_await validation;
+    if (end) end = check_frame_epochs(context_, request.frames.get_span()).map([&] { return *end; });
     if (end) {
       if (!starts_with_heartbeat(request.frames.get_span())) context_.loop.record_commit_activity();
       // All space is reserved before the first write, so a full disk never leaves part of an append.
