@@ -282,6 +282,13 @@ void ApplyShard::merge_loaded_page(CachedPage& cached) {
 bool ApplyShard::apply_change(CachedPage& cached, PageChange change, Scn scn, const char* dependencies,
                               Scn combined_scn) {
   const bool is_format = change.header.is_format != 0;
+  // Redo restores an outdated page only if the page has every change up to the checkpoint.
+  if (cached.is_outdated && cached.page->header.scn < scn) {
+    cached.is_outdated = false;
+    if (!is_format && cached.page->header.scn < combined_scn &&
+        cached.page->header.scn < change.header.previous_scn)
+      loader_.mark_damaged(cached);
+  }
   const bool is_valid = cached.state == PageState::kValid;
   // No stored page is newer than recovery_end_scn, so beyond it a newer page is of another history.
   const bool is_recovering = scn <= context_.recovery_end_scn;

@@ -49,6 +49,34 @@ TEST_F(SkippedChangeTest, DelayedReportDoesNotInvalidateALaterFormat) {
   EXPECT_EQ(site.compare_pages(1, site.last_scn), 0);
 }
 
+class LostPageWriteTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(get_process_versions().adopt_version(get_process_versions().get_range().newest));
+    ASSERT_TRUE(site.wait_until_checkpointed(site.commit_random_records(1, 1)));
+  }
+
+  TestSite site{SiteRole::kStandby};
+};
+
+TEST_F(LostPageWriteTest, PageThatRedoCannotRestoreIsSkippedAndApplyContinues) {
+  const Page old_page = site.storage.pages[PageId{0}];
+  ASSERT_TRUE(site.wait_until_checkpointed(site.commit_random_records(1, 1)));
+  site.storage.pages[PageId{0}] = old_page;
+  site.storage.outdated_page_ids = {PageId{0}};
+  site.assign_applier({2});
+  const Scn scn = site.commit_random_records(1, 1);
+  ASSERT_TRUE(site.wait_until_checkpointed(scn));
+  EXPECT_FALSE(site.storage.mismatch);
+  EXPECT_EQ(site.read_pages(0, 1, scn)->descriptions[0].error.value().code, ErrorCode::kCorruption);
+}
+
+TEST_F(LostPageWriteTest, RedoRestoresAPageWithEveryChangeUpToTheCheckpoint) {
+  site.storage.outdated_page_ids = {PageId{0}};
+  site.assign_applier({2});
+  EXPECT_EQ(site.compare_pages(1, site.commit_random_records(2, 1)), 0);
+}
+
 // The stored page 0 has SCN 2, and the primary continues its version with SCN 1.
 class OutdatedPageTest : public testing::Test {
  protected:

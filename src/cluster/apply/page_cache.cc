@@ -41,6 +41,7 @@ CachedPage& PageCache::insert_page(PageId page_id) {
   slot.page = get_slot_page(slot);
   slot.state = PageState::kLoading;
   slot.is_referenced = false;
+  slot.is_outdated = false;
   slot.page_id = page_id;
   slot.changed_lines = {};
   slot.stored_history.reset();

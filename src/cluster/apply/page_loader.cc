@@ -84,6 +84,8 @@ void PageLoader::send_read(std::vector<CachedPage*> pages, bool is_background) {
     }
     for (size_t index = 0; index < pages.size(); ++index) {
       install_page(*pages[index], images->pages.get_span().substr(index * kPageSize, kPageSize));
+      pages[index]->is_outdated =
+          std::ranges::count(images->outdated_page_ids.value, pages[index]->page_id) != 0;
     }
     if (is_background) {
       is_reading_queued_pages_ = false;

@@ -76,6 +76,7 @@ class MemoryStorage {
   bool fails_requests = false;
   bool fails_page_writes = false;
   bool fails_skip_reports = false;
+  std::vector<PageId> outdated_page_ids;  // Every read reports them.
   bool fails_page_reads = false;
   bool fails_bucket_reads = false;
   storage::PageHandoffLog handoff_log{kGibibyte};
@@ -209,7 +210,7 @@ class MemoryStorage {
       const auto page = pages.find(request.page_ids[index]);
       if (page != pages.end()) store_unaligned(&images[index * kPageSize], page->second);
     }
-    return PageImages{SharedBytes(std::move(images)), request.page_ids};
+    return PageImages{SharedBytes(std::move(images)), request.page_ids, {}, {}, {outdated_page_ids}};
   }
 
   Result<EmptyResponse> execute_request(const RecordPageMismatch& request) {

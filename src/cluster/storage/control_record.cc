@@ -5,6 +5,11 @@
 #include "cluster/storage/pages/page_scn_index.h"
 
 namespace redoguard::storage {
+namespace {
+
+constexpr ClusterVersion kSlotTableStateVersion = decltype(ControlRecord::slot_table)::kFirstVersion;
+
+}  // namespace
 
 StreamIndex ControlRecord::get_stream_count() const {
   return std::max<StreamIndex>(site.configuration.stream_count, checkpoint.starts.size());
@@ -91,7 +96,8 @@ Task<ControlRecord> ControlFile::load_record(const std::vector<DiskFile>& files)
     }
     if (envelope->header.format_version <= 3) envelope->body += encode_value(PageScnLogPosition{});
     if (envelope->header.format_version <= 4) envelope->body += encode_value(uint64_t{0});
-    Result<ControlRecord> record = decode_value<ControlRecord>(envelope->body);
+    if (envelope->header.format_version == kFormatVersion) cluster_version_ = kSlotTableStateVersion;
+    Result<ControlRecord> record = decode_value<ControlRecord>(envelope->body, {}, cluster_version_);
     if (!record || record->boundaries.size() != kMaxStreamCount || record->segment_size == 0 ||
         record->data_file_size < kPageSize || record->container_slot_count == 0 ||
         std::ranges::any_of(record->boundaries, &std::vector<StreamPosition>::empty)) {
@@ -99,7 +105,7 @@ Task<ControlRecord> ControlFile::load_record(const std::vector<DiskFile>& files)
     }
     const bool discards_page_scns = std::ranges::count(files, kDiscardRequestFileName, &DiskFile::name) != 0;
     if (discards_page_scns) record->unchecked_pages_id = generate_unchecked_pages_id(disk_.get_loop());
-    if (discards_page_scns || envelope->header.format_version != kFormatVersion)
+    if (discards_page_scns || envelope->header.format_version < kPreviousFormatVersion)
       co_await write_record(*record);
     co_return std::move(*record);
   }
@@ -117,7 +123,10 @@ Task<ControlRecord> ControlFile::load_record(const std::vector<DiskFile>& files)
 }
 
 Task<> ControlFile::write_record(ControlRecord& record) {
-  Bytes body = encode_value(record);
+  cluster_version_ = std::max(cluster_version_, get_active_version());
+  file_.set_written_version(cluster_version_ >= kSlotTableStateVersion ? kFormatVersion
+                                                                       : kPreviousFormatVersion);
+  Bytes body = encode_value(record, cluster_version_);
   // Boundaries between a stream's first and last only refine recycling, so every second one is dropped until
   // the record fits.
   const auto has_inner_boundary = [](const auto& boundaries) { return boundaries.size() > 2; };
@@ -130,7 +139,7 @@ Task<> ControlFile::write_record(ControlRecord& record) {
       }
       boundaries.resize(kept_count);
     }
-    body = encode_value(record);
+    body = encode_value(record, cluster_version_);
   }
   co_await file_.write_both_copies(record.site.configuration.database_id, body);
 }

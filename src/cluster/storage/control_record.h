@@ -22,6 +22,16 @@ struct Erasure {
   return std::max<uint64_t>(loop.generate_random(), 1);
 }
 
+// Further incomplete segments are repaired only by reads, if storage restarts before it has copied them.
+inline constexpr size_t kMaxStoredIncompleteSegmentCount = 4096;
+
+struct SlotTableState {
+  std::vector<uint64_t> sequence_sums;  // See SlotTable::get_durable_sums.
+  bool has_lost_segments = false;       // The table was outdated, and no site has restored the segments yet.
+  // Meanwhile, the starts of lost segments that have got a slot, but not all of their bytes.
+  std::vector<ValuePosition> incomplete_segments;
+};
+
 struct ControlRecord {
   uint64_t segment_size = 0;
   uint64_t data_file_size = 0;
@@ -38,6 +48,8 @@ struct ControlRecord {
   PageScnLogPosition page_scn_log_position;  // Covers the page writes before the checkpoint.
   // Version 4 ends here.
   uint64_t unchecked_pages_id = 0;  // See StorageStatus.
+  // Version 5 ends here.
+  Since<7, SlotTableState> slot_table;
 
   [[nodiscard]] std::optional<StreamPosition> find_erasure_end(StreamIndex stream) const {
     return erasure && stream < erasure->ends.size() ? erasure->ends[stream] : std::nullopt;
@@ -75,11 +87,14 @@ class ControlFile {
   [[nodiscard]] uint64_t get_max_site_record_size() const { return file_.get_max_body_size() / 2; }
 
  private:
-  static constexpr uint32_t kFormatVersion = 5;
+  static constexpr uint32_t kFormatVersion = 6;
+  // The format of cluster version 6.
+  static constexpr uint32_t kPreviousFormatVersion = 5;
 
   DiskClient& disk_;
   const StorageSettings& settings_;
   RecordFile file_;
+  ClusterVersion cluster_version_ = kFirstClusterVersion;  // Of the stored record. It never decreases.
 };
 
 }  // namespace redoguard::storage

@@ -1,5 +1,7 @@
 #include "cluster/storage/site_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cluster/storage/integrity/format_search.h"
 #include "cluster/storage/redo/segment_migration.h"
 #include "common/base/mutation.h"
@@ -56,7 +58,8 @@ Task<> SiteStore::recover_site() {
   std::vector<StreamPosition> tails = co_await tail_recorder_.load_tails();
   if (tails.empty() && control_.site.revision != 0) disk_.terminate_process("the tail record is missing");
   tails.resize(kMaxStreamCount);
-  co_await segments_.load_segments(files, control_);
+  const bool has_lost_segments = co_await segments_.load_segments(files, control_);
+  if (has_lost_segments) co_await record_lost_segments();
   co_await migrate_segment_files(disk_, segments_, control_, files);
   membership_.start_serving(control_.site);
   const Future<bool> page_recovery = pages_.recover_pages(
@@ -93,8 +96,47 @@ Task<> SiteStore::replace_missing_segments(StreamIndex stream) {
   const SegmentMap& map = segments_.get_map();
   for (RedoOffset offset = streams_[stream].get_start().offset; offset < streams_[stream].get_tail().offset;
        offset = map.get_segment_end(offset)) {
-    if (!map.find_slot(stream, offset)) co_await segments_.prepare_segment(stream, offset);
+    if (map.find_slot(stream, offset)) continue;
+    co_await segments_.prepare_segment(stream, offset);
+    replaced_segments_.insert({stream, map.get_segment_start(offset)});
   }
+}
+
+// Precedes the next flush of the slot table, whose higher sums would hide the loss.
+Task<> SiteStore::record_lost_segments() {
+  const Corruption corruption{
+      CorruptionKind::kLostSegments,
+      "the disk lost writes of the slot table, so values may be absent: files=slots-*"};
+  spdlog::critical("{}", corruption.message);
+  corruption_registry_.record_corruption(corruption);
+  SlotTableState& table = control_.slot_table.value;
+  table.has_lost_segments = true;
+  replaced_segments_.insert(table.incomplete_segments.begin(), table.incomplete_segments.end());
+  co_await control_file_.write_record(control_);
+}
+
+bool SiteStore::is_segment_lost(const ValuePosition& start) const {
+  return start.offset < streams_[start.stream].get_tail().offset &&
+         (replaced_segments_.contains(start) || !segments_.get_map().find_slot(start.stream, start.offset));
+}
+
+Task<Result<>> SiteStore::replace_lost_segment(ValuePosition start) {
+  if (!is_segment_lost(start)) co_return make_error(ErrorCode::kConflict, "the thread was truncated");
+  if (replaced_segments_.insert(start).second) co_await store_control_record(control_);
+  const bool has_space = co_await segments_.prepare_segment(start.stream, start.offset);
+  if (has_space) co_return Result<>();
+  co_await segments_.release_withheld_slots();
+  co_return make_error(ErrorCode::kDiskFull, "the disk is full");
+}
+
+Task<Result<>> SiteStore::finish_segment_repair() {
+  co_await segments_.release_withheld_slots();
+  replaced_segments_.clear();
+  ControlRecord record = control_;
+  record.slot_table.value.has_lost_segments = false;
+  co_await store_control_record(record);
+  corruption_registry_.remove_corruption({CorruptionKind::kLostSegments});
+  co_return Result<>();
 }
 
 Task<> SiteStore::store_control_record(ControlRecord record) {
@@ -107,7 +149,15 @@ Task<> SiteStore::store_control_record(ControlRecord record) {
     if (!record.find_erasure_end(stream))
       record.boundaries[stream] = sample_boundaries(streams_[stream].get_boundaries());
   }
-  record.slot_count = segments_.get_durable_slot_count();
+  record.slot_count = segments_.get_table().get_durable_slot_count();
+  SlotTableState& table = record.slot_table.value;
+  table.sequence_sums = segments_.get_table().get_durable_sums();
+  table.incomplete_segments.clear();
+  if (table.has_lost_segments) {
+    std::copy_n(replaced_segments_.begin(),
+                std::min(replaced_segments_.size(), kMaxStoredIncompleteSegmentCount),
+                std::back_inserter(table.incomplete_segments));
+  }
   co_await control_file_.write_record(record);
   control_ = std::move(record);
   pages_.set_page_deletion_scn(control_.page_deletion_scn);
@@ -122,6 +172,8 @@ void SiteStore::remove_obsolete_corruptions() {
 
 // Also repairs both copies of the tail record and the control record.
 Task<> SiteStore::finish_erasure() {
+  const bool discards_values = control_.erasure && control_.erasure->discards_pages;
+  if (discards_values && control_.slot_table.value.has_lost_segments) co_await finish_segment_repair();
   ControlRecord record = control_;
   record.erasure.reset();
   for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
@@ -140,7 +192,7 @@ Task<> SiteStore::finish_erasure() {
     const RedoOffset end = erases_values ? RedoOffset{} : streams_[stream].get_tail().offset;
     co_await segments_.erase_from(stream, end);
   }
-  if (control_.erasure && control_.erasure->discards_pages) co_await pages_.discard_pages();
+  if (discards_values) co_await pages_.discard_pages();
   co_await tail_recorder_.overwrite_tails();
   co_await store_control_record(record);
   holds_.reset_site_holds();
@@ -487,8 +539,7 @@ Task<> SiteStore::delete_unneeded_segments(uint64_t missing_size) {
   co_await segments_.delete_segments(deletion.segments);
 }
 
-Task<> SiteStore::permit_page_deletion() {
-  const Scn scn = pages_.take_requested_deletion_scn();
+Task<> SiteStore::permit_page_deletion(Scn scn) {
   if (scn <= control_.page_deletion_scn || control_.site.role < SiteRole::kStandby) co_return;
   ControlRecord record = control_;
   record.page_deletion_scn = scn;
@@ -497,7 +548,7 @@ Task<> SiteStore::permit_page_deletion() {
 }
 
 Task<> SiteStore::reclaim_space() {
-  co_await permit_page_deletion();
+  co_await permit_page_deletion(pages_.take_requested_deletion_scn());
   SlotAllocator& allocator = segments_.get_allocator();
   // Read first, so that a slot that is deallocated meanwhile is not left out of both sizes.
   const uint64_t unused_size = allocator.get_unused_size();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/storage/membership/membership.h"
 #include "cluster/storage/pages/page_service.h"
 #include "cluster/storage/redo/flush_scheduler.h"
@@ -35,9 +37,18 @@ class SiteStore {
   // Replaces corrupt bytes. kConflict unless the stream still has `truncation_count`, because the position
   // may then belong to another history.
   Task<Result<>> rewrite_bytes(uint64_t truncation_count, ValuePosition position, ByteSpan bytes);
+  // For CorruptionKind::kLostSegments: gives the segment at `start` a slot, whose bytes the caller rewrites.
+  Task<Result<>> replace_lost_segment(ValuePosition start);
+  // Ends that corruption.
+  Task<Result<>> finish_segment_repair();
+  // Raises page_deletion_scn, which must precede the deletion of a page that was in use below `scn`.
+  Task<> permit_page_deletion(Scn scn);
   // Measures the free space and deletes the segments that nobody needs.
   Task<> reclaim_space();
 
+  // Whether the segment at `start` precedes the tail, and is absent or has a slot without its bytes.
+  [[nodiscard]] bool is_segment_lost(const ValuePosition& start) const;
+  void record_restored_segment(const ValuePosition& start) { replaced_segments_.erase(start); }
   [[nodiscard]] RetentionHolds& get_holds() { return holds_; }
   // Passes the current token to the page loop.
   void update_page_writer();
@@ -63,7 +74,7 @@ class SiteStore {
   Task<> run_erasure(ControlRecord record);
   Task<> finish_erasure();
   Task<> replace_missing_segments(StreamIndex stream);
-  Task<> permit_page_deletion();
+  Task<> record_lost_segments();
   // `missing_size` is the disk space that the site must regain.
   Task<> delete_unneeded_segments(uint64_t missing_size);
 
@@ -86,6 +97,7 @@ class SiteStore {
   ValueRetention value_retention_;
   // Per stream, the segments before this offset are deleted or may hold values.
   std::array<RedoOffset, kMaxStreamCount> recycled_ends_{};
+  std::set<ValuePosition> replaced_segments_;  // The starts of absent segments that have got an empty slot.
   TailRecorder tail_recorder_;
   uint64_t free_disk_size_ = 0;
 };

@@ -145,6 +145,8 @@ class TestSite : private Disk {
         disk(scheduler),
         client_loop_(environment->create_process({name, {1}}).create_loop("client")) {
     settings.site = name;
+    VersionState& versions = get_process_versions();
+    REDOGUARD_CHECK(versions.adopt_version(versions.get_range().newest).has_value());
   }
 
   void submit_request(EventLoop& loop, DiskRequest request, DiskCallback callback) override {

@@ -22,6 +22,7 @@ enum class CorruptionKind : uint8_t {
   kInvalidPage,
   kUnlistedPages,  // More pages were invalid than storage can list.
   kApplyFailure,   // Of another cause. Only the applier reports it; see SiteStatus::add_apply_failure.
+  kLostSegments,   // The slot table is outdated, so values may be absent. Since cluster version 7.
 };
 
 // Begins the message of kLostPageWrite. The simulator searches the log for false reports.

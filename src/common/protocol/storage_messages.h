@@ -229,6 +229,8 @@ struct PageImages {
   std::vector<PageId> page_ids;            // Those of the request, in its order, except for omitted ones.
   std::vector<PageRange> unchanged_pages;  // Omitted because of ReadPages::unchanged_scn.
   std::vector<Scn> unchanged_scns;         // One for each page of `unchanged_pages`.
+  // Only for an applier: valid pages whose last write was lost. The redo after the checkpoint changes them.
+  Since<7, std::vector<PageId>> outdated_page_ids;
 };
 
 struct ReadPages {

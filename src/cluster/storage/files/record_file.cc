@@ -93,7 +93,7 @@ void RecordFile::adopt_stored_size(const std::vector<DiskFile>& files) {
 
 SharedBytes RecordFile::seal_record(DatabaseId database_id, ByteSpan body) {
   REDOGUARD_CHECK(body.size() <= get_max_body_size(), "name={} size={}", name_, body.size());
-  return disk_.gather_bytes(seal_envelope(database_id, next_sequence_++, body, format_version_));
+  return disk_.gather_bytes(seal_envelope(database_id, next_sequence_++, body, written_version_));
 }
 
 Task<> RecordFile::write_one_copy(DatabaseId database_id, Bytes body) {

@@ -48,6 +48,8 @@ class RecordFile {
   // Without a flush, so a crash may bring back earlier records.
   Task<> write_unflushed_copy(DatabaseId database_id, Bytes body);
   Task<> write_both_copies(DatabaseId database_id, Bytes body);
+  // Later writes state `format_version` instead of the newest one that load_record accepts.
+  void set_written_version(uint32_t format_version) { written_version_ = format_version; }
   [[nodiscard]] uint64_t get_max_body_size() const { return file_size_ - sizeof(EnvelopeHeader); }
 
  private:
@@ -59,6 +61,7 @@ class RecordFile {
   std::string name_;
   uint64_t file_size_;
   uint32_t format_version_;
+  uint32_t written_version_ = format_version_;
   uint64_t next_sequence_ = 0;
 };
 

@@ -42,8 +42,7 @@ std::vector<PageId> InvalidPages::list_corrupt_pages(PageId start, size_t max_co
 }
 
 bool InvalidPages::is_unpinned(PageId page_id) const {
-  const auto entry = entries_.find(page_id);
-  return entry != entries_.end() && !entry->second.is_pinned;
+  return entries_.contains(page_id) && !pinned_page_ids_.contains(page_id);
 }
 
 Task<std::vector<PageId>> InvalidPages::load_pages() {
@@ -97,20 +96,12 @@ void InvalidPages::record_scan(PageRange range) {
   report_overflow_range();
 }
 
-void InvalidPages::pin_page(PageId page_id) {
-  if (const auto entry = entries_.find(page_id); entry != entries_.end()) entry->second.is_pinned = true;
-}
-
-void InvalidPages::unpin_all_pages() {
-  for (auto& [page_id, entry] : entries_) entry.is_pinned = false;
-}
-
 void InvalidPages::record_valid_read(PageId page_id) {
-  const auto entry = entries_.find(page_id);
-  if (entry != entries_.end() && !entry->second.is_pinned) remove_page(page_id);
+  if (is_unpinned(page_id)) remove_page(page_id);
 }
 
 void InvalidPages::remove_page(PageId page_id) {
+  pinned_page_ids_.erase(page_id);
   const auto entry = entries_.find(page_id);
   if (entry == entries_.end()) return;
   if (entry->second.is_reported) reporter_.remove_corruption(entry->second.corruption);

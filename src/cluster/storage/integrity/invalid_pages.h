@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "cluster/storage/integrity/corruption_file.h"
 #include "cluster/storage/pages/page_files.h"
 #include "common/protocol/corruption.h"
@@ -32,8 +34,8 @@ class InvalidPages {
   // Does nothing if the page is already known.
   void add_page(Corruption corruption);
   // An applier treats a page as corrupt for the rest of its session, so a valid read keeps a pinned entry.
-  void pin_page(PageId page_id);
-  void unpin_all_pages();
+  void pin_page(PageId page_id) { pinned_page_ids_.insert(page_id); }
+  void unpin_all_pages() { pinned_page_ids_.clear(); }
   void record_valid_read(PageId page_id);
   void remove_page(PageId page_id);
   void remove_all_pages();
@@ -60,7 +62,6 @@ class InvalidPages {
     Corruption corruption;
     SearchState search_state = SearchState::kUnread;
     SharedBytes formatted_version;
-    bool is_pinned = false;
     bool is_reported = false;
   };
 
@@ -75,6 +76,7 @@ class InvalidPages {
   Scn recovery_end_scn_;
   Scn checkpoint_scn_;
   absl::btree_map<PageId, Entry> entries_;
+  absl::btree_set<PageId> pinned_page_ids_;  // Also those beyond the capacity of `entries_`.
   PageRange overflow_range_;
   CorruptionFile file_;
   bool is_searching_ = false;

@@ -39,14 +39,17 @@ PageRepairer::PageRepairer(SiteStore& store, PageService& pages, Membership& mem
 
 void PageRepairer::start_repairs() {
   if (!context_.settings.repairs_pages) return;
-  pages_.enable_repair([this](std::vector<PageVersion> versions, std::function<void(PageBatch)> callback) {
-    const std::vector<std::string> sites = list_repair_sources(context_.settings, context_.view.record);
-    if (sites.empty()) return callback({});
-    const auto search = std::make_shared<VersionSearch>(
-        VersionSearch{std::move(versions), {}, sites.size(), std::move(callback)});
-    // A read waits, so a site that hangs must not delay the request to the next one.
-    for (const std::string& site : sites) tasks_.start_task(fetch_stored_versions(site, search));
-  });
+  pages_.enable_repair(std::bind_front(&PageRepairer::start_version_search, this));
+}
+
+void PageRepairer::start_version_search(std::vector<PageVersion> versions,
+                                        std::function<void(PageBatch)> callback) {
+  const std::vector<std::string> sites = list_repair_sources(context_.settings, context_.view.record);
+  if (sites.empty() || versions.empty()) return callback({});
+  const auto search = std::make_shared<VersionSearch>(
+      VersionSearch{std::move(versions), {}, sites.size(), std::move(callback)});
+  // A read waits, so a site that hangs must not delay the request to the next one.
+  for (const std::string& site : sites) tasks_.start_task(fetch_stored_versions(site, search));
 }
 
 void PageRepairer::continue_repairs() {
@@ -100,69 +103,101 @@ Task<> PageRepairer::fetch_stored_versions(std::string site, std::shared_ptr<Ver
   if (is_finished && search->callback) std::exchange(search->callback, nullptr)(search->pages);
 }
 
-Task<PageBatch> PageRepairer::fetch_pages_as_of(const std::string& site,
-                                                const std::vector<PageVersion>& minimum_versions, Scn scn) {
+// A site stores that SCN before it deletes a page, so the result covers the holes that it has returned.
+Task<Scn> PageRepairer::fetch_usable_deletion_scn(const std::string& site) {
+  const std::optional<StorageStatus> status = co_await fetch_source_status(site);
+  const InstanceId instance = context_.view.applier.instance;
+  if (!status || status->page_deletion_scn > store_.get_status().checkpoint.scn || instance == InstanceId{})
+    co_return Scn{};
+  const auto response =
+      send_request({context_.settings.site, instance, Service::kApplier}, GetApplierStatus{});
+  const Result<ApplierStatus> applier = co_await response;
+  const bool is_usable = applier && applier->progress.published_scn != Scn{} &&
+                         applier->oldest_snapshot_scn >= status->page_deletion_scn;
+  co_return is_usable ? status->page_deletion_scn : Scn{};
+}
+
+Task<> PageRepairer::fetch_pages_as_of(const std::string& site, std::vector<CorruptPage>& pages,
+                                       Repair& repair) {
   const std::optional<StorageStatus> status = co_await fetch_source_status(site);
   if (!status || has_unreliable_pages(*status) || status->view.applier.instance == InstanceId{} ||
       (status->unchecked_pages_id != 0 &&
        status->unchecked_pages_id != store_.get_status().unchecked_pages_id))
-    co_return PageBatch();
+    co_return;
   const ClusterConfiguration& configuration = status->view.record.configuration;
   GetPagesAsOf request{status->view.applier.token, configuration.epoch};
-  for (const PageVersion& version : minimum_versions) request.pages.push_back({version.page_id, scn});
+  for (const CorruptPage& page : pages) request.pages.push_back({page.page_id, repair.scn});
   const auto response = send_request({site, status->view.applier.instance, Service::kApplier}, request);
   const Result<DescribedVersions> versions = co_await response;
-  PageBatch pages;
   if (!versions || versions->descriptions.size() != request.pages.size() ||
       versions->pages.size() != request.pages.size() * kPageSize)
-    co_return pages;
-  for (size_t index = 0; index < minimum_versions.size(); ++index) {
-    const auto [page_id, minimum_scn] = minimum_versions[index];
+    co_return;
+  PageBatch& fetched_pages = repair.pages.current_pages;
+  std::vector<CorruptPage> holes;
+  for (size_t index = 0; index < pages.size(); ++index) {
+    const CorruptPage& corrupt = pages[index];
+    if (versions->descriptions[index].error) continue;
     auto page = load_unaligned<Page>(versions->pages.data() + index * kPageSize);
-    // The source may have deleted a page that the redo of this site still changes.
-    const bool is_hole = page.header.scn == Scn{};
-    if (versions->descriptions[index].error ||
-        (page.header.scn < minimum_scn && (minimum_scn <= scn || is_hole)))
-      continue;
-    if (!is_hole) seal_page(page, configuration.database_id, page_id);
-    pages[page_id] = SharedBytes(is_hole ? Bytes(kPageSize, '\0') : Bytes(get_object_bytes(page)));
+    if (page.header.scn == Scn{}) {
+      holes.push_back(corrupt);
+    } else if (!corrupt.can_wait &&
+               (page.header.scn >= corrupt.minimum_scn || corrupt.minimum_scn > repair.scn)) {
+      seal_page(page, configuration.database_id, corrupt.page_id);
+      fetched_pages[corrupt.page_id] = SharedBytes(Bytes(get_object_bytes(page)));
+    }
   }
-  co_return pages;
+  Scn deletion_scn;
+  if (std::ranges::any_of(holes, [](const CorruptPage& hole) { return hole.minimum_scn != Scn{}; }))
+    deletion_scn = co_await fetch_usable_deletion_scn(site);
+  for (const CorruptPage& hole : holes) {
+    if (hole.minimum_scn > deletion_scn) continue;
+    fetched_pages[hole.page_id] = SharedBytes(Bytes(kPageSize, '\0'));
+    repair.page_deletion_scn = std::max(repair.page_deletion_scn, deletion_scn);
+  }
+  std::erase_if(pages, [&](const CorruptPage& page) { return fetched_pages.contains(page.page_id); });
 }
 
 Task<> PageRepairer::run_repair() {
   is_repairing_ = true;
-  const Future<std::vector<PageVersion>> retry = pages_.retry_repairs();
-  std::vector<PageVersion> minimum_versions = co_await retry;
-  const SiteRecord record = context_.view.record;
+  const Future<std::vector<CorruptPage>> retry = pages_.retry_repairs();
+  std::vector<CorruptPage> pages = co_await retry;
+  if (context_.loop.get_time() < next_replacement_time_) pages.clear();
   // Recovery expects no newer page, and no change before the checkpoint to be missing.
-  const Scn scn = store_.get_status().checkpoint.page_scn_limit;
-  const std::vector<std::string> sites = list_repair_sources(context_.settings, record);
-  PageBatch pages;
+  Repair repair{context_.view.record.revision, store_.get_status().checkpoint.page_scn_limit};
+  const std::vector<std::string> sites = list_repair_sources(context_.settings, context_.view.record);
   for (const std::string& site : sites) {
-    if (minimum_versions.empty() || context_.loop.get_time() < next_replacement_time_) break;
-    PageBatch site_pages = co_await fetch_pages_as_of(site, minimum_versions, scn);
-    std::erase_if(minimum_versions,
-                  [&](const PageVersion& version) { return site_pages.contains(version.page_id); });
-    pages.merge(site_pages);
+    if (!pages.empty()) co_await fetch_pages_as_of(site, pages, repair);
   }
+  // Without a primary, no other applier may ever reach that SCN.
+  std::vector<PageVersion> versions;
+  for (const CorruptPage& page : pages) {
+    if (!page.can_wait && page.stored_scn != Scn{}) versions.push_back({page.page_id, page.stored_scn});
+  }
+  const Future<PageBatch> search;
+  start_version_search(std::move(versions), [this, search](PageBatch found_pages) {
+    context_.loop.post_task(
+        [search, found_pages = std::move(found_pages)] { search.set_value(found_pages); });
+  });
+  repair.pages.stored_versions = co_await search;
   next_repair_time_ = context_.loop.get_time() + kPageRepairInterval;
-  if (pages.empty()) {
+  if (repair.pages.current_pages.empty() && repair.pages.stored_versions.empty()) {
     is_repairing_ = false;
   } else {
-    control_queue_.enqueue_task(replace_pages(std::move(pages), record, scn));
+    control_queue_.enqueue_task(replace_pages(std::move(repair)));
   }
 }
 
 // The new applier reads its checkpoint through the control queue, and so starts after the write.
-Task<> PageRepairer::replace_pages(PageBatch pages, SiteRecord record, Scn scn) {
+Task<> PageRepairer::replace_pages(Repair repair) {
   const StorageStatus status = store_.get_status();
-  if (status.view.record.revision == record.revision && status.checkpoint.scn <= scn &&
+  if (status.checkpoint.scn > repair.scn) repair.pages.current_pages.clear();
+  const size_t page_count = repair.pages.current_pages.size() + repair.pages.stored_versions.size();
+  if (page_count != 0 && status.view.record.revision == repair.record_revision &&
       !has_unreliable_pages(status)) {
-    spdlog::warn("restarting apply with pages of another site: first_page_id={} page_count={} scn={}",
-                 pages.begin()->first, pages.size(), scn);
+    spdlog::warn("restarting apply with pages of another site: page_count={} scn={}", page_count, repair.scn);
+    co_await store_.permit_page_deletion(repair.page_deletion_scn);
     membership_.discard_cached_pages();
-    const Future<bool> completion = pages_.replace_corrupt_pages(std::move(pages));
+    const Future<bool> completion = pages_.replace_corrupt_pages(std::move(repair.pages));
     co_await completion;
     next_replacement_time_ = context_.loop.get_time() + kPageReplacementInterval;
   }

@@ -23,17 +23,26 @@ class PageRepairer {
     std::function<void(PageBatch)> callback;  // Empty once it has run.
   };
 
+  struct Repair {
+    uint64_t record_revision = 0;
+    Scn scn;                // That of `pages.current_pages`.
+    Scn page_deletion_scn;  // Of the sites that have supplied deleted pages.
+    ReplacementPages pages;
+  };
+
   template <typename Request>
   Future<Result<typename Request::Response>> send_request(const Address& address, const Request& request);
   // Empty unless `site` answers, and both sites are open in one history.
   Task<std::optional<StorageStatus>> fetch_source_status(const std::string& site);
+  void start_version_search(std::vector<PageVersion> versions, std::function<void(PageBatch)> callback);
   Task<> fetch_stored_versions(std::string site, std::shared_ptr<VersionSearch> search);
-  // The pages of `minimum_versions` as of `scn` from the applier of `site`, except for those that it lacks.
-  Task<PageBatch> fetch_pages_as_of(const std::string& site, const std::vector<PageVersion>& minimum_versions,
-                                    Scn scn);
+  // The page_deletion_scn of `site`, or 0 if the recovery or a snapshot of this site may need what it
+  // deleted.
+  Task<Scn> fetch_usable_deletion_scn(const std::string& site);
+  // Moves to `repair` those of `pages` that the applier of `site` has as of `repair.scn`.
+  Task<> fetch_pages_as_of(const std::string& site, std::vector<CorruptPage>& pages, Repair& repair);
   Task<> run_repair();
-  // `record` and `scn` are those for which `pages` were fetched.
-  Task<> replace_pages(PageBatch pages, SiteRecord record, Scn scn);
+  Task<> replace_pages(Repair repair);
 
   SiteStore& store_;
   const RedoContext& context_;

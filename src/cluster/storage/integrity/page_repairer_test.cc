@@ -25,7 +25,7 @@ class PageRepairTest : public StandbyTest {
   Bytes read_for_applier() {
     return Bytes(site.send_request(ReadPages{{{1}}, view.applier.token}).value().pages.get_span());
   }
-  // Its version of each page is that of the requested SCN, up to `newest_version`.
+  // Its version of each page is that of the requested SCN, up to `newest_version`; 0 is a hole.
   void start_peer_applier(uint8_t newest_version) {
     EventLoop& loop = peer.site.create_instance_loop({1});
     loop.post_task([=, this, &loop] {
@@ -33,7 +33,9 @@ class PageRepairTest : public StandbyTest {
       applier->handle_request<GetPagesAsOf>([=, this](const GetPagesAsOf& request, auto responder) {
         Bytes pages;
         for (const auto& [page_id, scn] : request.pages)
-          pages += make_test_page(page_id, std::min<uint64_t>(scn.value, newest_version));
+          pages += newest_version == 0
+                       ? Bytes(kPageSize, '\0')
+                       : make_test_page(page_id, std::min<uint64_t>(scn.value, newest_version));
         on_applier_request();
         applier->send_response(
             responder,
@@ -53,6 +55,7 @@ class PageRepairTest : public StandbyTest {
 
   TestStandby peer{TestSite(site, "b")};
   std::optional<RpcServer> applier;
+  std::optional<RpcServer> own_applier;
   std::function<void()> on_applier_request = [] {};
 };
 
@@ -122,6 +125,95 @@ TEST_F(PageRepairTest, SkippedChangeNeedsANewerVersionAndANewApplier) {
   EXPECT_EQ(get_error_code(store_checkpoint(*this, {6}, {6})), ErrorCode::kFenced);
   restart_and_open();
   EXPECT_EQ(read_page({1}), make_test_page({1}, 5));
+}
+
+TEST_F(PageRepairTest, StoredVersionReplacesAPageThatTheApplierHasReceivedAsInvalid) {
+  peer.site.crash_storage();
+  corrupt_page(*this);
+  ASSERT_NE(read_for_applier(), make_test_page({1}, 1));
+  ASSERT_TRUE(peer.site.start_storage());
+  site.scheduler.run_for(3s);
+  EXPECT_FALSE(is_corrupt());
+  EXPECT_NE(site.get_status().view.applier.token, view.applier.token);
+  EXPECT_EQ(read_page({1}), make_test_page({1}, 1));
+}
+
+TEST_F(PageRepairTest, UnlistedPageThatTheApplierHasReceivedNeedsANewApplier) {
+  constexpr uint64_t kPageCount = 8200;
+  for (uint64_t start = 3; start < kPageCount; start += 16) {
+    std::vector<PageId> page_ids;
+    for (uint64_t index = 0; index < 16; ++index) page_ids.push_back({start + index});
+    for (TestStandby* standby : {static_cast<TestStandby*>(this), &peer}) {
+      WritePages write = standby->make_page_write(page_ids, 1);
+      write.is_urgent = true;
+      ASSERT_TRUE(standby->site.send_request(write));
+    }
+  }
+  ASSERT_TRUE(store_checkpoint(*this, {2}, {2}));
+  peer.site.crash_storage();
+  std::vector<PageId> page_ids;
+  for (uint64_t index = 3; page_ids.size() < 8192; ++index) {
+    const uint64_t offset = index * kPageSize;
+    const uint64_t file_size = site.settings.data_file_size;
+    site.disk.flip_bit(fmt::format("data-{:06}", offset / file_size), offset % file_size + 100);
+    page_ids.push_back({index});
+  }
+  ASSERT_TRUE(site.send_request(ReadPages{page_ids}));
+  corrupt_page(*this);
+  ASSERT_NE(read_for_applier(), make_test_page({1}, 1));
+  ASSERT_TRUE(site.get_status().corruptions.has_corruption(CorruptionKind::kUnlistedPages));
+  ASSERT_TRUE(peer.site.start_storage());
+  site.scheduler.run_for(60s);
+  EXPECT_FALSE(is_corrupt());
+  EXPECT_NE(site.get_status().view.applier.token, view.applier.token);
+}
+
+TEST_F(PageRepairTest, PageThatTheSourceHasDeletedBecomesAHoleOnceNothingNeedsIt) {
+  ASSERT_TRUE(store_checkpoint(peer, {5}, {5}));
+  ASSERT_TRUE(peer.site.send_request(make_standby_hold({}, {5})));
+  ReleaseValues release{peer.view.applier.token, {1}, {5}, {}, peer.view.record.revision};
+  release.unused_pages = {{{1}, {2}}};
+  ASSERT_TRUE(peer.site.send_request(release));
+  site.scheduler.run_for(2s);
+  ASSERT_EQ(peer.read_page({1}), Bytes(kPageSize, '\0'));
+  start_peer_applier(0);
+  Scn oldest_snapshot_scn = kMaxScn;
+  EventLoop& loop = site.create_instance_loop({1});
+  loop.post_task([&] {
+    own_applier.emplace(loop, Service::kApplier);
+    own_applier->handle_request<GetApplierStatus>([&](GetApplierStatus, auto responder) {
+      own_applier->send_response(responder, ApplierStatus{.progress = {.published_scn = {6}},
+                                                          .oldest_snapshot_scn = oldest_snapshot_scn});
+    });
+  });
+  corrupt_page(*this);
+  read_page({1});
+  site.scheduler.run_for(3s);
+  EXPECT_TRUE(is_corrupt()) << "the checkpoint precedes the deletion";
+  oldest_snapshot_scn = {4};
+  ASSERT_TRUE(store_checkpoint(*this, {6}, {6}));
+  site.scheduler.run_for(3s);
+  EXPECT_TRUE(is_corrupt()) << "a snapshot precedes the deletion";
+  oldest_snapshot_scn = kMaxScn;
+  site.scheduler.run_for(3s);
+  EXPECT_FALSE(is_corrupt());
+  EXPECT_EQ(read_page({1}), Bytes(kPageSize, '\0'));
+  EXPECT_EQ(site.get_status().page_deletion_scn, Scn{5});
+}
+
+TEST_F(PageRepairTest, TellsTheApplierOfALostWriteAboveTheCheckpoint) {
+  const SimulatedDisk::Image old_image = site.disk.copy_image();
+  ASSERT_TRUE(site.send_request(make_page_write({{1}}, 5)));
+  ASSERT_TRUE(site.send_request(make_page_write({{3}}, 5)));
+  ASSERT_TRUE(store_checkpoint(*this, {3}, {5}));
+  site.crash_storage();
+  SimulatedDisk::Image image = site.disk.copy_image();
+  image["data-000000"] = old_image.at("data-000000");
+  site.disk.restore_image(image);
+  ASSERT_TRUE(site.start_storage());
+  join_and_open();
+  const PageImages images = site.send_request(ReadPages{{{1}, {2}}, view.applier.token}).value();
+  EXPECT_THAT(images.outdated_page_ids.value, testing::ElementsAre(PageId{1}));
 }
 
 TEST_F(PageRepairTest, TakesNoVersionThatLacksTheSkippedChange) {

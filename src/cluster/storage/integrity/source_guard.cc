@@ -49,6 +49,9 @@ Result<> SourceGuard::check_read(const SourceHandle& handle, uint16_t request_ty
   if (verdict && request_type == ReadPages::kType) verdict = check_page_integrity();
   if (verdict && (request_type == ReadPages::kType || request_type == ListStoredPages::kType))
     verdict = check_page_coverage(handle);
+  const Corruption* loss = registry_.find_corruption({CorruptionKind::kLostSegments});
+  if (verdict && request_type == ListSegments::kType && loss != nullptr)
+    return make_error(ErrorCode::kCorruption, "{} site={}", loss->message, site_);
   return verdict;
 }
 

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kStatusTimeout = 1s;
 constexpr Duration kReadTimeout = 30s;
 constexpr uint64_t kFrameRepairSize = kMebibyte;
+constexpr uint64_t kSegmentCopySize = 4 * kMebibyte;
 
 Task<SharedBytes> wait_for_bytes(Future<SharedBytes> bytes) { co_return co_await bytes; }
 
@@ -110,6 +111,15 @@ Task<RedoOffset> StreamRepairer::find_common_end(Source& source, StreamIndex str
   co_return RedoOffset{};
 }
 
+Future<Result<>> StreamRepairer::run_control_task(Task<Result<>> task) {
+  Future<Result<>> completion;
+  control_queue_.enqueue_task(
+      forward_result<void>(std::move(task), [this, completion](const Result<>& result) {
+        context_.loop.post_task([completion, result] { completion.set_value(result); });
+      }));
+  return completion;
+}
+
 Task<bool> StreamRepairer::rewrite_bytes(Source& source, ValuePosition position, ByteSpan bytes) {
   const RedoOffset end{position.offset.value + bytes.size()};
   const RedoOffset common_end = co_await find_common_end(source, position.stream, end);
@@ -117,12 +127,8 @@ Task<bool> StreamRepairer::rewrite_bytes(Source& source, ValuePosition position,
       make_error(ErrorCode::kConflict, "the sites may have different histories: epoch={} source_epoch={}",
                  context_.view.record.configuration.epoch, source.status.view.record.configuration.epoch);
   if (end <= common_end) {
-    const Future<Result<>> completion;
-    control_queue_.enqueue_task(forward_result<void>(
-        store_.rewrite_bytes(source.truncation_counts[position.stream], position, bytes),
-        [this, completion](const Result<>& result) {
-          context_.loop.post_task([completion, result] { completion.set_value(result); });
-        }));
+    const Future<Result<>> completion =
+        run_control_task(store_.rewrite_bytes(source.truncation_counts[position.stream], position, bytes));
     outcome = co_await completion;
   }
   spdlog::warn("read damaged bytes from site {}: thread={} offset={} size={}; {}", source.site,
@@ -196,6 +202,80 @@ Task<bool> StreamRepairer::repair_frames(StreamIndex stream, StreamPosition star
   }
   ++failed_repair_count_;
   co_return false;
+}
+
+// A site keeps the values that the checkpoint of any other site needs. Segments of the retained redo need no
+// source, because a read repairs them.
+bool StreamRepairer::has_all_segments(const Source& source) const {
+  const StorageStatus& status = source.status;
+  if (!source.is_reachable || !has_same_history(status.view.record, context_.view.record) ||
+      status.corruptions.has_corruption(CorruptionKind::kLostSegments))
+    return false;
+  for (StreamIndex stream = 0; stream < status.streams.size(); ++stream) {
+    if (status.streams[stream].tail.offset < store_.get_stream(stream).get_start().offset) return false;
+  }
+  return true;
+}
+
+// The bytes are unverified, like any stored ones until they are read.
+Task<bool> StreamRepairer::copy_segment(Source& source, StreamRange segment) {
+  const StreamIndex stream = segment.stream;
+  const ValuePosition start{stream, segment.start};
+  segment.end = std::min(segment.end, store_.get_stream(stream).get_tail().offset);
+  const Future<Result<>> replacement = run_control_task(store_.replace_lost_segment(start));
+  Result<> outcome = co_await replacement;
+  for (RedoOffset offset = segment.start; outcome && offset < segment.end; offset.value += kSegmentCopySize) {
+    const StreamRange range{stream, offset,
+                            std::min(segment.end, RedoOffset{offset.value + kSegmentCopySize})};
+    const SharedBytes bytes = co_await fetch_blocks(source, range);
+    if (bytes.empty()) break;  // The source has deleted the segment, or is unreachable.
+    const ValuePosition position{stream, offset};
+    const Future<Result<>> rewrite =
+        run_control_task(store_.rewrite_bytes(source.truncation_counts[stream], position, bytes.get_span()));
+    outcome = co_await rewrite;
+  }
+  if (!outcome || !source.is_reachable) co_return false;
+  store_.record_restored_segment(start);
+  ++repair_count_;
+  co_return true;
+}
+
+Task<bool> StreamRepairer::copy_lost_segments(Source& source) {
+  for (ListSegments request;;) {
+    const Future<Result<StoredRanges>> listing;
+    get_client(source.site, Service::kStorage)
+        .send_request(request, kReadTimeout,
+                      [listing](Result<StoredRanges> response) { listing.set_value(std::move(response)); });
+    const Result<StoredRanges> stored = co_await listing;
+    if (!stored) co_return false;
+    for (const StreamRange& segment : stored->ranges) {
+      if (segment.stream >= kMaxStreamCount || !store_.is_segment_lost({segment.stream, segment.start}))
+        continue;
+      const bool is_copied = co_await copy_segment(source, segment);
+      if (!is_copied) co_return false;
+    }
+    if (!request.advance_past(*stored)) co_return true;
+  }
+}
+
+Task<> StreamRepairer::restore_lost_segments() {
+  std::vector<Source> sources = list_sources();
+  for (Source& source : sources) {
+    co_await fetch_status(source);
+    if (!has_all_segments(source)) continue;
+    const SiteView initial_view = source.status.view;
+    const bool is_copied = co_await copy_lost_segments(source);
+    if (!is_copied) continue;
+    // A seed of the source would have hidden segments from the listing.
+    co_await fetch_status(source);
+    if (!has_all_segments(source) || source.status.view.storage_start_id != initial_view.storage_start_id ||
+        source.status.view.record.revision != initial_view.record.revision)
+      continue;
+    const Future<Result<>> completion = run_control_task(store_.finish_segment_repair());
+    co_await completion;
+    spdlog::warn("restored the lost segments from site {}", source.site);
+    co_return;
+  }
 }
 
 }  // namespace redoguard::storage

@@ -16,6 +16,9 @@ class StreamRepairer {
   Task<Result<>> repair_values(std::vector<VerifiedRead> reads, bool requires_rewrite);
   // Returns whether the frame at `start`, and possibly later ones, have been rewritten.
   Task<bool> repair_frames(StreamIndex stream, StreamPosition start);
+  // For CorruptionKind::kLostSegments: copies each segment that another site stores and this one lacks, and
+  // then ends that corruption. Does less if no site can serve them all.
+  Task<> restore_lost_segments();
 
   [[nodiscard]] uint64_t get_repair_count() const { return repair_count_; }
   [[nodiscard]] uint64_t get_failed_repair_count() const { return failed_repair_count_; }
@@ -39,6 +42,11 @@ class StreamRepairer {
   Task<RedoOffset> find_common_end(Source& source, StreamIndex stream, RedoOffset min_offset);
   // Replaces the site's bytes at `position` with `bytes` from `source`, if they are of the common history.
   Task<bool> rewrite_bytes(Source& source, ValuePosition position, ByteSpan bytes);
+  Future<Result<>> run_control_task(Task<Result<>> task);
+  [[nodiscard]] bool has_all_segments(const Source& source) const;
+  // These return false if the copy has to be repeated.
+  Task<bool> copy_lost_segments(Source& source);
+  Task<bool> copy_segment(Source& source, StreamRange segment);
 
   SiteStore& store_;
   const RedoContext& context_;

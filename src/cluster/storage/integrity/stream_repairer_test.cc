@@ -1,4 +1,5 @@
 #include "cluster/storage/test_fixture.h"
+#include "common/protocol/checkpoint_messages.h"
 
 namespace redoguard::storage {
 namespace {
@@ -16,6 +17,15 @@ class CorruptionRepairTest : public StandbyTest {
   }
   void corrupt_value(TestStandby& standby, size_t index) {
     standby.site.disk.flip_bit(kFirstContainer, references[index].position.offset.value + 5000);
+  }
+  // Restarts storage with `bytes` at `offset` of a file.
+  void write_bytes(const std::string& file_name, uint64_t offset, ByteSpan bytes) {
+    site.crash_storage();
+    SimulatedDisk::Image image = site.disk.copy_image();
+    image.at(file_name).write_range(1, offset, bytes);
+    image.at(file_name).make_writes_durable([](uint64_t) { return true; });
+    site.disk.restore_image(image);
+    ASSERT_TRUE(site.start_storage());
   }
 
   TestStandby peer{TestSite(site, "b")};
@@ -97,6 +107,85 @@ TEST_F(CorruptionRepairTest, FirstFrameOfAnotherHistoryOverwritesNothing) {
   site.disk.flip_bit(kFirstContainer, fork_offset.value + 70);
   EXPECT_EQ(get_error_code(site.read_stream(0)), ErrorCode::kCorruption);
   EXPECT_EQ(site.get_status().repair_count, 0);
+}
+
+TEST_F(CorruptionRepairTest, RepairsAndRefusesFramesOfADroppedHistory) {
+  const EpochCut cut{{1}, {tails[0], tails[1]}};
+  Bytes dropped_frames;
+  StreamPosition dropped_end = tails[0];
+  for (int count = 0; count < 3; ++count) append_test_frame(dropped_frames, 0, dropped_end, 100);
+  for (TestStandby* standby : {static_cast<TestStandby*>(this), &peer}) {
+    SiteRecord record = standby->site.get_status().view.record;
+    record.configuration.epoch = {2};
+    record.configuration.cuts = {cut};
+    ASSERT_TRUE(standby->site.send_request(UpdateSiteRecord{record}));
+    standby->restart_and_open();
+    EXPECT_EQ(get_error_code(standby->send_frames(dropped_frames)), ErrorCode::kConflict);
+    standby->restart_and_open();
+    Bytes frame;
+    append_test_frame(frame, 0, standby->tails[0], 14000, {2});
+    ASSERT_TRUE(standby->send_frames(frame));
+    standby->expected_frames += frame;
+  }
+  site.scheduler.run_for(200ms);
+  write_bytes(kFirstContainer, cut.ends[0].offset.value, dropped_frames);
+  EXPECT_TRUE(site.read_stream(0) == expected_frames);
+  EXPECT_EQ(site.get_status().repair_count, 1);
+}
+
+// Site a has lost the writes of both slot tables that assigned free slots to the last 12 values.
+class LostSlotTableWriteTest : public CorruptionRepairTest {
+ protected:
+  void SetUp() override {
+    CorruptionRepairTest::SetUp();
+    for (TestStandby* standby : {static_cast<TestStandby*>(this), &peer}) {
+      standby->append_frames(48);
+      recycle_redo(*standby);
+    }
+    const SimulatedDisk::Image old_image = site.disk.copy_image();
+    for (TestStandby* standby : {static_cast<TestStandby*>(this), &peer}) {
+      standby->append_values(12, 10000, 100);
+      recycle_redo(*standby);
+    }
+    for (TestStandby* standby : {static_cast<TestStandby*>(this), &peer}) standby->site.crash_storage();
+    SimulatedDisk::Image image = site.disk.copy_image();
+    for (const char* name : {"slots-0", "slots-1"}) image[name] = old_image.at(name);
+    site.disk.restore_image(image);
+    ASSERT_TRUE(site.start_storage());
+  }
+  static void recycle_redo(TestStandby& standby) {
+    ASSERT_TRUE(standby.write_checkpoint(standby.tails[0]));
+    ASSERT_TRUE(standby.site.send_request(make_standby_hold(standby.tails[0].offset)));
+    standby.site.scheduler.run_for(200ms);
+  }
+  bool has_lost_segments() {
+    return site.get_status().corruptions.has_corruption(CorruptionKind::kLostSegments);
+  }
+};
+
+TEST_F(LostSlotTableWriteTest, IsReportedUntilAnotherSiteRestoresTheValues) {
+  site.scheduler.run_for(5s);
+  restart_and_open();
+  EXPECT_TRUE(has_lost_segments());
+  const SiteView current_view = site.get_status().view;
+  const SourceRead<ListSegments> listing{{current_view.storage_start_id, current_view.record.revision}};
+  EXPECT_EQ(get_error_code(site.send_request(listing)), ErrorCode::kCorruption);
+  ASSERT_TRUE(peer.site.start_storage());
+  site.scheduler.run_for(3s);
+  peer.site.crash_storage();
+  restart_and_open();
+  EXPECT_FALSE(has_lost_segments());
+  for (size_t index = 0; index < expected_values.size(); ++index)
+    EXPECT_TRUE(read_value(index) == expected_values[index]) << index;
+}
+
+TEST_F(LostSlotTableWriteTest, EndsWithASeed) {
+  ASSERT_TRUE(has_lost_segments());
+  const uint64_t revision = site.set_role(SiteRole::kEmpty)->view.record.revision;
+  ASSERT_TRUE(site.send_request(ResetStreams{revision, {{}, {{}, {}}}, true}));
+  EXPECT_FALSE(has_lost_segments());
+  ASSERT_TRUE(site.restart_storage());
+  EXPECT_FALSE(has_lost_segments());
 }
 
 TEST_F(CorruptionRepairTest, VerificationOfSegmentsOmitsACorruptFrameAndCompletesTheLastOne) {

@@ -1,3 +1,4 @@
+#include "cluster/storage/control_record.h"
 #include "cluster/storage/pages/page_store.h"
 #include "cluster/storage/test_fixture.h"
 
@@ -46,7 +47,9 @@ class LostWriteTest : public StandbyTest {
       Bytes bytes(site.settings.max_control_record_size, '\0');
       SimulatedFile& file = old_image[name] = site.disk.copy_image().at(name);
       file.read_range(0, bytes);
-      Envelope envelope = parse_envelope(bytes, 5).value();
+      Envelope envelope = parse_envelope(bytes, 6).value();
+      const auto record = decode_value<ControlRecord>(envelope.body, {}, get_active_version()).value();
+      envelope.body = encode_value(record, kFirstClusterVersion);
       envelope.body.resize(envelope.body.size() - sizeof(PageScnLogPosition) - sizeof(uint64_t));
       file.write_range(1, 0, seal_envelope(kTestDatabaseId, envelope.header.sequence, envelope.body, 3));
       file.make_writes_durable([](uint64_t) { return true; });

@@ -101,13 +101,13 @@ void PageService::enable_repair(
   page_loop_.post_task([=, this] { store_.enable_repair(start_fetch); });
 }
 
-Future<std::vector<PageVersion>> PageService::retry_repairs() {
-  Future<std::vector<PageVersion>> result;
+Future<std::vector<CorruptPage>> PageService::retry_repairs() {
+  Future<std::vector<CorruptPage>> result;
   page_loop_.post_task([this, result] { tasks_.start_task(report_result(store_.retry_repairs(), result)); });
   return result;
 }
 
-Future<bool> PageService::replace_corrupt_pages(PageBatch pages) {
+Future<bool> PageService::replace_corrupt_pages(ReplacementPages pages) {
   return run_on_page_loop([this, pages = std::move(pages)] { return store_.replace_corrupt_pages(pages); });
 }
 

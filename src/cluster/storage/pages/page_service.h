@@ -23,8 +23,8 @@ class PageService {
   // See PageStore for these three. `fetch_versions` and its callback run on the main loop.
   void enable_repair(
       std::function<void(std::vector<PageVersion>, std::function<void(PageBatch)>)> fetch_versions);
-  Future<std::vector<PageVersion>> retry_repairs();
-  Future<bool> replace_corrupt_pages(PageBatch pages);
+  Future<std::vector<CorruptPage>> retry_repairs();
+  Future<bool> replace_corrupt_pages(ReplacementPages pages);
   void route_requests(RequestRouter& router);
   void set_writer(std::optional<FencingToken> token, DatabaseId database_id, bool is_applier);
   void set_checkpoint_scn(Scn scn);

@@ -293,8 +293,10 @@ Task<PageStore::StoredPages> PageStore::read_stored_pages(const std::vector<Page
   co_return stored;
 }
 
-Task<Bytes> PageStore::read_checked_pages(const std::vector<PageId>& page_ids, bool is_for_applier,
-                                          bool may_repair) {
+Task<Bytes> PageStore::read_checked_pages(const std::vector<PageId>& page_ids,
+                                          std::vector<PageId>* outdated_page_ids, bool may_repair) {
+  const bool is_for_applier = outdated_page_ids != nullptr;
+  if (is_for_applier) outdated_page_ids->clear();
   StoredPages stored = co_await read_stored_pages(page_ids);
   Bytes& pages = stored.pages;
   if (stored.overlaps_discard) co_return std::move(pages);
@@ -313,6 +315,8 @@ Task<Bytes> PageStore::read_checked_pages(const std::vector<PageId>& page_ids, b
       invalid_pages_.record_valid_read(page_id);
       if (is_for_applier && get_page_scn(page) > stored.expected_scns[index].minimum)
         scn_index_.record_read({page_id, get_page_scn(page)});
+      if (is_for_applier && get_page_scn(page) < stored.expected_scns[index].copy_minimum)
+        outdated_page_ids->push_back(page_id);
       continue;
     }
     invalid_pages_.add_page({CorruptionKind::kInvalidPage, validity.error().message, page_id});
@@ -321,7 +325,7 @@ Task<Bytes> PageStore::read_checked_pages(const std::vector<PageId>& page_ids, b
   }
   if (!invalid_indexes.empty()) {
     const bool may_differ = co_await attempt_repair(invalid_page_scns, may_repair);
-    if (may_differ) co_return co_await read_checked_pages(page_ids, is_for_applier);
+    if (may_differ) co_return co_await read_checked_pages(page_ids, outdated_page_ids);
   }
   for (const size_t index : invalid_indexes) {
     if (is_for_applier) invalid_pages_.pin_page(page_ids[index]);
@@ -393,27 +397,39 @@ void PageStore::enqueue_repair(const PageBatch& pages) {
                 });
 }
 
-Task<std::vector<PageVersion>> PageStore::retry_repairs() {
+Task<std::vector<CorruptPage>> PageStore::retry_repairs() {
   const std::vector<PageId> page_ids =
       invalid_pages_.list_corrupt_pages(next_retried_page_id_, kMaxRetriedPageCount);
   next_retried_page_id_ = {page_ids.size() < kMaxRetriedPageCount ? 0 : page_ids.back().value + 1};
-  co_await read_checked_pages(page_ids, false, true);
+  co_await read_checked_pages(page_ids, nullptr, true);
   const std::vector<ScnRange> ranges = co_await scn_index_.find_expected_scns(page_ids);
-  std::vector<PageVersion> minimum_versions;
+  std::vector<CorruptPage> pages;
   for (size_t index = 0; index < page_ids.size(); ++index) {
     const PageId page_id = page_ids[index];
+    if (!invalid_pages_.contains_page(page_id)) continue;
+    const ScnRange& range = ranges[index];
+    const bool is_known = scn_index_.is_version_known(page_id, range);
     // If the other sites store another version, either they will write this one, or the applier of this site
     // will rewrite or read the page.
-    const bool can_wait =
-        invalid_pages_.is_unpinned(page_id) && scn_index_.is_version_known(page_id, ranges[index]);
-    if (invalid_pages_.contains_page(page_id) && !can_wait)
-      minimum_versions.push_back({page_id, ranges[index].minimum});
+    pages.push_back({page_id, range.minimum, is_known ? range.recorded_scn : Scn{},
+                     is_known && invalid_pages_.is_unpinned(page_id)});
   }
-  co_return minimum_versions;
+  co_return pages;
 }
 
-Task<> PageStore::replace_corrupt_pages(PageBatch pages) {
+Task<> PageStore::replace_corrupt_pages(ReplacementPages replacement) {
   co_await wait_for_writes();
+  PageBatch& pages = replacement.current_pages;
+  std::vector<PageId> page_ids;
+  for (const auto& [page_id, page] : replacement.stored_versions) page_ids.push_back(page_id);
+  // The previous applier may have skipped a change since those were requested.
+  const std::vector<ScnRange> ranges = co_await scn_index_.find_expected_scns(page_ids);
+  for (size_t index = 0; index < page_ids.size(); ++index) {
+    const SharedBytes& page = replacement.stored_versions.at(page_ids[index]);
+    if (scn_index_.is_version_known(page_ids[index], ranges[index]) &&
+        ranges[index].recorded_scn == get_page_scn(page.get_span()))
+      pages[page_ids[index]] = page;
+  }
   // The log lacks the changes that were skipped.
   handoff_log_.discard_unless_open();
   absl::erase_if(pages, [this](const auto& entry) { return !invalid_pages_.contains_page(entry.first); });
@@ -425,7 +441,7 @@ Task<> PageStore::replace_corrupt_pages(PageBatch pages) {
 
 Task<> PageStore::check_known_corruption() {
   const std::vector<PageId> page_ids = std::exchange(recovered_invalid_page_ids_, {});
-  co_await read_checked_pages(page_ids, false);
+  co_await read_checked_pages(page_ids, nullptr);
 }
 
 Task<> PageStore::run_overflow_scan() {
@@ -436,7 +452,7 @@ Task<> PageStore::run_overflow_scan() {
     std::vector<PageId> page_ids;
     for (PageId page_id = range.start; page_id < range.end; ++page_id.value) page_ids.push_back(page_id);
     co_await sleep_until(loop_, loop_.get_time() + kScanInterval);
-    co_await read_checked_pages(page_ids, false, true);
+    co_await read_checked_pages(page_ids, nullptr, true);
     invalid_pages_.record_scan(range);
   }
   is_scanning_overflow_ = false;
@@ -456,8 +472,8 @@ Task<> PageStore::run_read(ReadPages request, ResultCallback<PageImages> callbac
     }
     std::erase_if(images.page_ids, [&](PageId page_id) { return unchanged_scns.contains(page_id); });
   }
-  Bytes pages =
-      co_await read_checked_pages(images.page_ids, request.token.has_value(), !request.skips_repair);
+  std::vector<PageId>* outdated_page_ids = request.token ? &images.outdated_page_ids.value : nullptr;
+  Bytes pages = co_await read_checked_pages(images.page_ids, outdated_page_ids, !request.skips_repair);
   if (request.omits_unused_pages || request.unchanged_scn != Scn{})
     omit_pages(request, database_id_, std::move(unchanged_scns), pages, images);
   images.pages = SharedBytes(std::move(pages));

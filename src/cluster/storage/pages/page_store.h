@@ -22,6 +22,19 @@ struct PageStatus {
   friend bool operator==(const PageStatus&, const PageStatus&) = default;
 };
 
+// A page that reads could not repair.
+struct CorruptPage {
+  PageId page_id;
+  Scn minimum_scn;
+  Scn stored_scn;         // Of the version that the data file should hold; 0 if that is not certain.
+  bool can_wait = false;  // A read repairs it without a new applier, once another site stores that version.
+};
+
+struct ReplacementPages {
+  PageBatch current_pages;    // They have every change up to the checkpoint.
+  PageBatch stored_versions;  // Each has the stored_scn of its CorruptPage.
+};
+
 // Serves page reads and writes. It runs on its own loop, so its copies and checksums do not delay redo.
 class PageStore {
  public:
@@ -52,10 +65,10 @@ class PageStore {
   Task<> delete_pages(std::vector<PageId> page_ids, Scn max_scn);
   // Lets each read replace its corrupt pages with the versions that were written last. See PageRepairer.
   void enable_repair(VersionFetcher fetch_versions) { fetch_versions_ = std::move(fetch_versions); }
-  // Reads the next corrupt pages again. Returns those that no read can repair, each with its lowest SCN.
-  Task<std::vector<PageVersion>> retry_repairs();
+  // Reads the next corrupt pages again, and returns those that stay corrupt.
+  Task<std::vector<CorruptPage>> retry_repairs();
   // Writes those of `pages` that are still invalid. Requires that no applier has started since set_writer.
-  Task<> replace_corrupt_pages(PageBatch pages);
+  Task<> replace_corrupt_pages(ReplacementPages replacement);
   // Changes with the token.
   [[nodiscard]] uint64_t get_writer_sequence() const { return writer_sequence_; }
   [[nodiscard]] const PageFiles& get_files() const { return files_; }
@@ -101,7 +114,8 @@ class PageStore {
   [[nodiscard]] Result<> check_read_capacity() const;
   Task<> run_listing(PageRange range, ResultCallback<PageRanges> callback);
   void enqueue_write(WritePages request, ResultCallback<EmptyResponse> callback);
-  Task<Bytes> read_checked_pages(const std::vector<PageId>& page_ids, bool is_for_applier,
+  // With `outdated_page_ids` the read is an applier's, and sets PageImages::outdated_page_ids there.
+  Task<Bytes> read_checked_pages(const std::vector<PageId>& page_ids, std::vector<PageId>* outdated_page_ids,
                                  bool may_repair = false);
   // Returns false, without suspending, if a second read of the invalid `pages` would give the same result.
   Task<bool> attempt_repair(const std::map<PageId, ScnRange>& pages, bool may_fetch);

@@ -13,14 +13,22 @@ constexpr size_t kMaxOverwriteCount = 4;  // Writes in flight.
 
 }  // namespace
 
-Task<> SegmentStore::load_segments(const std::vector<DiskFile>& files, const ControlRecord& control) {
+Task<bool> SegmentStore::load_segments(const std::vector<DiskFile>& files, const ControlRecord& control) {
   map_.set_sizes(control.segment_size, control.container_slot_count);
   co_await table_.load_table(files, control.slot_count);
+  const SlotTableState& expected = control.slot_table.value;
+  const bool has_lost_segments = expected.has_lost_segments || table_.is_outdated(expected.sequence_sums);
   for (SlotIndex index = 0; index < table_.get_slot_count(); ++index) {
     const Slot slot = table_.get_slot(index);
-    if (slot.state != SlotState::kSegment && slot.state != SlotState::kSegmentWithoutValues) {
+    const bool has_segment =
+        slot.state == SlotState::kSegment || slot.state == SlotState::kSegmentWithoutValues;
+    if (has_segment && map_.add_segment(slot.stream, slot.start, index)) continue;
+    if (has_lost_segments) {
+      // An outdated entry can name a segment that a truncation has moved to another slot.
+      table_.set_slot(withheld_slots_.emplace_back(index), {SlotState::kDiscarded});
+    } else if (!has_segment) {
       allocator_.add_slot(index);
-    } else if (!map_.add_segment(slot.stream, slot.start, index)) {
+    } else {
       disk_.terminate_process(
           fmt::format("two slots hold one segment: thread={} offset={}", slot.stream + 1, slot.start));
     }
@@ -38,6 +46,12 @@ Task<> SegmentStore::load_segments(const std::vector<DiskFile>& files, const Con
     // A killed process leaves frames that are readable but not durable.
     co_await disk_.sync_file(name);
   }
+  co_return has_lost_segments;
+}
+
+Task<> SegmentStore::release_withheld_slots() {
+  co_await table_.flush_changes();
+  for (const SlotIndex slot : std::exchange(withheld_slots_, {})) allocator_.add_slot(slot);
 }
 
 Task<bool> SegmentStore::prepare_segment(StreamIndex stream, RedoOffset offset) {

@@ -11,10 +11,13 @@ class SegmentStore {
   SegmentStore(DiskClient& disk, const StorageSettings& settings)
       : disk_(disk), table_(disk), allocator_(disk, table_, map_, settings) {}
 
-  Task<> load_segments(const std::vector<DiskFile>& files, const ControlRecord& control);
+  // Returns whether segments may be absent because of lost writes of the slot table. The free slots may then
+  // hold the last copy of those, and stay unchanged until release_withheld_slots.
+  Task<bool> load_segments(const std::vector<DiskFile>& files, const ControlRecord& control);
+  Task<> release_withheld_slots();
   [[nodiscard]] const SegmentMap& get_map() const { return map_; }
   [[nodiscard]] SlotAllocator& get_allocator() { return allocator_; }
-  [[nodiscard]] SlotIndex get_durable_slot_count() const { return table_.get_durable_slot_count(); }
+  [[nodiscard]] const SlotTable& get_table() const { return table_; }
   void set_durable_end(StreamIndex stream, RedoOffset end) { map_.set_durable_end(stream, end); }
 
   // Gives the segment that holds `offset` a slot with reserved space, durably. Returns false if the disk is
@@ -46,6 +49,7 @@ class SegmentStore {
   SlotTable table_;
   SegmentMap map_;
   SlotAllocator allocator_;
+  std::vector<SlotIndex> withheld_slots_;
 };
 
 }  // namespace redoguard::storage

@@ -69,6 +69,7 @@ Task<> SlotTable::load_table(const std::vector<DiskFile>& files, SlotIndex expec
       set_slot(entries_.size() - 1, {SlotState::kDiscarded});
     }
     entries_.push_back(first && (!second || first->sequence >= second->sequence) ? *first : *second);
+    add_to_sum(index, entries_.back().sequence);
     if (!first || !second || first->checksum != second->checksum)
       changed_blocks_.insert(index / kEntriesPerBlock);
   }
@@ -76,6 +77,17 @@ Task<> SlotTable::load_table(const std::vector<DiskFile>& files, SlotIndex expec
       co_await allocate_files(std::max(round_up(entries_.size() * sizeof(Entry), kGrowthSize), kGrowthSize));
   if (!is_allocated) disk_.terminate_process("disk full: cannot allocate the slot table");
   co_await flush_changes();
+}
+
+void SlotTable::add_to_sum(SlotIndex index, uint64_t change_count) {
+  const size_t group = index / kEntriesPerBlock % kMaxGroupCount;
+  if (group >= sums_.size()) sums_.resize(group + 1);
+  sums_[group] += change_count;
+}
+
+bool SlotTable::is_outdated(const std::vector<uint64_t>& expected_sums) const {
+  return expected_sums.size() > sums_.size() ||
+         !std::equal(expected_sums.begin(), expected_sums.end(), sums_.begin(), std::less_equal());
 }
 
 Slot SlotTable::get_slot(SlotIndex index) const {
@@ -105,12 +117,14 @@ void SlotTable::set_slot(SlotIndex index, const Slot& slot) {
            static_cast<uint16_t>(slot.state)};
   entry.checksum = compute_entry_checksum(get_object_bytes(entry));
   changed_blocks_.insert(index / kEntriesPerBlock);
+  add_to_sum(index, 1);
 }
 
 Task<> SlotTable::flush_changes() {
   while (is_flushing_) co_await flush_finished_.wait_for_notification();
   is_flushing_ = true;
   const SlotIndex slot_count = entries_.size();
+  std::vector<uint64_t> sums = sums_;
   std::vector<std::pair<uint64_t, SharedBytes>> writes;
   const ByteSpan table(reinterpret_cast<const char*>(entries_.data()), entries_.size() * sizeof(Entry));
   while (!changed_blocks_.empty()) {
@@ -129,6 +143,7 @@ Task<> SlotTable::flush_changes() {
     for (const Future<bool>& completion : completions) co_await completion;
   }
   durable_slot_count_ = slot_count;
+  durable_sums_ = std::move(sums);
   is_flushing_ = false;
   flush_finished_.notify_all();
 }

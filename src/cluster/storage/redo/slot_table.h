@@ -34,6 +34,11 @@ class SlotTable {
   Task<> load_table(const std::vector<DiskFile>& files, SlotIndex expected_count);
   [[nodiscard]] SlotIndex get_slot_count() const { return entries_.size(); }
   [[nodiscard]] SlotIndex get_durable_slot_count() const { return durable_slot_count_; }
+  // For each group of blocks, the sum of the sequence numbers of its durable entries. A sum decreases only if
+  // the disk loses a write of both files.
+  [[nodiscard]] const std::vector<uint64_t>& get_durable_sums() const { return durable_sums_; }
+  // Whether the table lacks a change that `expected_sums`, an earlier get_durable_sums, includes.
+  [[nodiscard]] bool is_outdated(const std::vector<uint64_t>& expected_sums) const;
   [[nodiscard]] Slot get_slot(SlotIndex index) const;
 
   // Appends an empty slot, unless the disk is full.
@@ -54,13 +59,18 @@ class SlotTable {
   };
   static_assert(sizeof(Entry) == 32);
   static constexpr size_t kEntriesPerBlock = kDiskBlockSize / sizeof(Entry);
+  // A change after the last control record can hide a lost write only within its group.
+  static constexpr size_t kMaxGroupCount = 256;
 
   [[nodiscard]] std::optional<Entry> parse_entry(ByteSpan file, SlotIndex index) const;
   Task<bool> allocate_files(uint64_t size);
+  void add_to_sum(SlotIndex index, uint64_t change_count);
 
   DiskClient& disk_;
   std::vector<Entry> entries_;
   SlotIndex durable_slot_count_ = 0;
+  std::vector<uint64_t> sums_;  // Of `entries_`.
+  std::vector<uint64_t> durable_sums_;
   uint64_t file_size_ = 0;
   absl::btree_set<uint64_t> changed_blocks_;
   bool is_flushing_ = false;

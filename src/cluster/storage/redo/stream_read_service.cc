@@ -61,6 +61,14 @@ Task<> StreamReadService::check_known_corruption() {
   const std::vector<Corruption> frames = registry_.list_corruptions(CorruptionKind::kInvalidFrame);
   for (const Corruption& frame : frames) co_await recheck_invalid_frame(store_, frame);
   main_scope_.tasks.start_task(retry_repair());
+  main_scope_.tasks.start_task(repair_lost_segments());
+}
+
+Task<> StreamReadService::repair_lost_segments() {
+  while (registry_.find_corruption({CorruptionKind::kLostSegments}) != nullptr) {
+    co_await repairer_.restore_lost_segments();
+    co_await sleep_until(context_.loop, context_.loop.get_time() + kRepairRetryInterval);
+  }
 }
 
 void StreamReadService::add_status(StorageStatus& status) const {

@@ -36,6 +36,7 @@ class StreamReadService {
   Task<Result<>> complete_failed_reads(std::vector<VerifiedRead> reads, bool requires_rewrite);
   [[nodiscard]] Result<> check_stored(const StreamRange& range) const;
   Task<> retry_repair();
+  Task<> repair_lost_segments();
 
   SiteStore& store_;
   const RedoContext& context_;
