@@ -2,7 +2,16 @@
 
 import psycopg
 
-from faults.site_damage import SETTINGS, create_marker_table, damage_page, run_statement, wait_for_checkpoints
+from faults.pause_points import PausePoint, pause_command
+from faults.site_damage import (
+    SETTINGS,
+    create_marker_table,
+    damage_page,
+    get_data_directory,
+    replace_with_empty_disk,
+    run_statement,
+    wait_for_checkpoints,
+)
 from harness import wait_until
 
 
@@ -35,3 +44,22 @@ def test_corrupt_pages_are_repaired_online(start_cluster):
         ignored=(psycopg.Error,),
     )
     assert "identical on sites a, b, c" in cluster.run_command("verify").stdout
+
+
+def test_seed_starts_again_after_its_target_has_lost_page_scns(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    marker = create_marker_table(cluster, "notes")
+    wait_for_checkpoints(cluster, "a", "a")
+    replace_with_empty_disk(cluster, "c")
+    with pause_command(cluster, "c", PausePoint("before", "ResetStreams", 2), "seed", "c"):
+        cluster.run_dev("kill", "c.storage")
+    for file in get_data_directory(cluster, "c").glob("page-scn-log-*"):
+        with file.open("r+b") as log_file:
+            log_file.write(bytes(2**20))
+    cluster.run_dev("start", "c.storage")
+    cluster.run_command("seed", "c")
+    wait_until(
+        lambda: run_statement(cluster, "c", "SELECT note FROM notes") == [(marker,)],
+        "the row on c",
+        ignored=(psycopg.Error,),
+    )

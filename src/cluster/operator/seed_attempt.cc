@@ -67,6 +67,13 @@ Task<Result<bool>> check_replacement(SiteCopy& copy) {
   co_return is_replaced;
 }
 
+// Whether the disk of `target` has lost unknown parts of what a seed has stored.
+bool has_lost_copy(const SiteStatus& target) {
+  const CorruptionList& corruptions = target.storage.corruptions;
+  return corruptions.has_corruption(CorruptionKind::kIncompletePageScnIndex) ||
+         corruptions.has_corruption(CorruptionKind::kLostSegments);
+}
+
 // The next attempt starts from a newer checkpoint.
 Result<> make_recycling_retryable(Result<> outcome) {
   if (!outcome && outcome.error().code == ErrorCode::kNotFound)
@@ -268,7 +275,8 @@ Task<Result<>> attempt_seed(SiteCopy& copy) {
   }
   const std::optional<CopyProgress>& stored = target.control.copy;
   // The redo after the checkpoint of an earlier command may change a skipped page.
-  const bool can_resume = stored && !stored->is_rewind && target.is_in_epoch_of(copy.record) &&
+  const bool can_resume = stored && !stored->is_rewind && !has_lost_copy(target) &&
+                          target.is_in_epoch_of(copy.record) &&
                           stored->source_start_id == copy.source.storage.view.storage_start_id &&
                           is_redo_retained(copy.source, stored->checkpoint) &&
                           (copy.has_begun_seed || !copy.reader->has_skipped_pages());
