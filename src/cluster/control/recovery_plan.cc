@@ -53,6 +53,24 @@ tl::unexpected<Error> make_barrier_refusal(const std::string& site) {
                     site);
 }
 
+// Without a primary, the other standbys may never receive the redo that the repair of a page needs. They get
+// it from `site` after its promotion, and until the repair only the transactions that use the page fail.
+bool is_repairable_as_primary(const ClusterRecord& record, const std::string& site,
+                              const SiteStatuses& statuses) {
+  const SiteStatus& target = statuses.at(site);
+  return std::ranges::all_of(target.storage.corruptions.entries,
+                             [](const Corruption& corruption) {
+                               return corruption.kind >= CorruptionKind::kLostPageScn &&
+                                      corruption.kind <= CorruptionKind::kInvalidPage;
+                             }) &&
+         std::ranges::any_of(statuses, [&](const auto& entry) {
+           const auto& [other, status] = entry;
+           return other != site && other != record.configuration.primary_site && has_copy(record, &status) &&
+                  status.is_in_epoch_of(record) && status.storage.corruptions.is_empty() &&
+                  !has_redo_gap(target, status);
+         });
+}
+
 Result<> check_standby_target(const ClusterRecord& record, const std::string& site,
                               const SiteStatuses& statuses) {
   if (Result<> promotable = check_promotable(record, site, statuses); !promotable) return promotable;
@@ -65,7 +83,9 @@ Result<> check_standby_target(const ClusterRecord& record, const std::string& si
                                                 : "the protection mode is maximum-performance");
   }
   const SiteStatus& status = statuses.at(site);
-  if (Result<> health = check_no_corruption(site, status); !health) return health;
+  if (Result<> health = check_no_corruption(site, status);
+      !health && !is_repairable_as_primary(record, site, statuses))
+    return health;
   if (is_mutation_enabled(Mutation::kIgnorePreviousCut)) return {};
   // Until then the primary may still be opening.
   if (!is_term_of_current_epoch(configuration, status.get_verified_term()) ||

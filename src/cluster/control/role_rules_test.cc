@@ -30,6 +30,18 @@ TEST_F(RoleRulesTest, StandbyIsIneligibleFromDowngradeUntilItPassesTheNextBarrie
   EXPECT_EQ(get_ineligibility("b"), "accepted");
 }
 
+TEST_F(RoleRulesTest, StandbyWithACorruptPageIsEligibleIfAnotherStandbyIsIntact) {
+  const CorruptionList page{{{CorruptionKind::kSkippedChange, "page_id=3"}}};
+  statuses_["b"].storage.corruptions = page;
+  EXPECT_EQ(get_ineligibility("b"), "accepted");
+  statuses_["b"].storage.corruptions.add_corruption({CorruptionKind::kLostSegments});
+  EXPECT_THAT(get_ineligibility("b"), HasSubstr("is damaged"));
+  statuses_["b"].storage.corruptions = statuses_["c"].storage.corruptions = page;
+  EXPECT_THAT(get_ineligibility("b"), HasSubstr("is damaged"));
+  statuses_.erase("c");
+  EXPECT_THAT(get_ineligibility("b"), HasSubstr("is damaged"));
+}
+
 TEST_F(RoleRulesTest, RestartedStandbyIsEligibleOnlyIfThePrimaryHasTheOldDisk) {
   restart_storage("a");
   restart_storage("b");
