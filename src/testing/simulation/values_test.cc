@@ -391,7 +391,8 @@ void run_delayed_update(ValueScenario& scenario) {
   EXPECT_FALSE(result->has_value());
   scenario.wait_until("the UPDATE", [&] { return result->has_value(); });
   // The writer must resume an unsliced program. It returns a sliced one, which its session then repeats.
-  if (scenario.cluster.get_settings().instance.writer.max_unsliced_work_count == 0) {
+  // Of the drawn limits, the work of this UPDATE exceeds 0 and 40.
+  if (scenario.cluster.get_settings().instance.writer.max_unsliced_work_count <= 40) {
     ASSERT_EQ((*result)->outcome, CommitOutcome::kRolledBack);
     ASSERT_TRUE(decode_sql_output((*result)->output).is_queued);
     result = scenario.start_transaction(update);
