@@ -3,6 +3,32 @@
 #include <algorithm>
 
 namespace redoguard {
+namespace {
+
+// The ranges with this key hold the 2200H of a sequence: `first_value` is its identifier, `increment` the
+// next bytes of the message, and `count` is 1.
+constexpr uint64_t kFailureKey = 4;
+
+void record_failure(uint64_t sequence_id, std::string_view message, SequenceValues& values) {
+  for (size_t offset = 0; offset < message.size(); offset += sizeof(int64_t)) {
+    sql::SequenceRange& range =
+        values.emplace_back(sql::SequenceRange{kFailureKey, static_cast<int64_t>(sequence_id), 0, 1});
+    message.copy(reinterpret_cast<char*>(&range.increment), sizeof(int64_t), offset);
+  }
+}
+
+void repeat_recorded_failure(uint64_t sequence_id, const SequenceValues& values) {
+  std::string message;
+  for (const sql::SequenceRange& range : values) {
+    if (range.sequence_id == kFailureKey && static_cast<uint64_t>(range.first_value) == sequence_id)
+      message += get_object_bytes(range.increment);
+  }
+  if (!message.empty())
+    throw sql::SqlError(sql::sqlstate::kSequenceGeneratorLimitExceeded,
+                        message.substr(0, message.find('\0')));
+}
+
+}  // namespace
 
 SequenceValues decode_sequence_values(ByteSpan bytes) {
   SequenceValues values;
@@ -61,12 +87,23 @@ sql::SequenceRange StatementSequences::take_answer(uint64_t key, const Supply& s
 
 StatementSequences::StatementSequences(SequenceValues& values, sql::SequenceSource* supplier)
     : values_(values), supplier_(supplier) {
-  for (const sql::SequenceRange& range : values) value_count_ += range.count;
+  for (const sql::SequenceRange& range : values) {
+    has_failure_ |= range.sequence_id == kFailureKey;
+    if (range.sequence_id != kFailureKey) value_count_ += range.count;
+  }
 }
 
 int64_t StatementSequences::take_next_value(uint64_t sequence_id, ByteSpan sequence) {
   const auto supply_answer = [&] {
-    return sql::SequenceRange{sequence_id, supplier_->take_next_value(sequence_id, sequence), 0, 1};
+    if (has_failure_) repeat_recorded_failure(sequence_id, values_);
+    try {
+      return sql::SequenceRange{sequence_id, supplier_->take_next_value(sequence_id, sequence), 0, 1};
+    } catch (const sql::SqlError& error) {
+      if (error.code != sql::sqlstate::kSequenceGeneratorLimitExceeded) throw;
+      record_failure(sequence_id, error.what(), values_);
+      has_failure_ = true;
+      throw;
+    }
   };
   return last_value_.emplace(take_answer(sequence_id, supply_answer).first_value);
 }

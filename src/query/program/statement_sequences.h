@@ -19,14 +19,14 @@ using SequenceValues = std::vector<sql::SequenceRange>;
 [[nodiscard]] uint64_t count_taken_values(const SequenceValues& values, uint64_t sequence_id);
 // The value of that sequence at `index`, which is below count_taken_values.
 [[nodiscard]] int64_t get_taken_value(const SequenceValues& values, uint64_t sequence_id, uint64_t index);
-// The identifier of a sequence is odd. The even keys stand for a current value, and for its presence.
+// The identifier of a sequence is odd. The even keys stand for a current value, its presence, or an error.
 [[nodiscard]] inline bool is_current_value(const sql::SequenceRange& range) {
   return range.sequence_id % 2 == 0;
 }
 
 // Serves one execution of a statement. It repeats the answers in `values`, and then appends those of
 // `supplier`. Without a supplier it throws 0A000 instead. A current value that the execution has taken itself
-// is not recorded.
+// is not recorded. The end of a sequence is, because a handler may have caught it.
 class StatementSequences final : public sql::SequenceSource {
  public:
   StatementSequences(SequenceValues& values, sql::SequenceSource* supplier);
@@ -64,6 +64,7 @@ class StatementSequences final : public sql::SequenceSource {
   absl::InlinedVector<Cursor, 2> cursors_;
   uint64_t value_count_ = 0;
   uint64_t answer_count_ = 0;
+  bool has_failure_ = false;
   std::optional<int64_t> last_value_;  // Of nextval.
 };
 

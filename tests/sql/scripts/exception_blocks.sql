@@ -66,3 +66,15 @@ unsupported: DO $$ BEGIN EXECUTE 'SELECT 1; SELECT 2'; EXCEPTION WHEN feature_no
 CREATE SEQUENCE unused
 DO $$ BEGIN INSERT INTO audit VALUES (currval('unused')); EXCEPTION WHEN object_not_in_prerequisite_state THEN INSERT INTO audit VALUES (5500); END $$
 SELECT count(*) FROM audit WHERE amount = 5500
+-- The commit repeats the end of a sequence.
+CREATE SEQUENCE batch_numbers MAXVALUE 2
+CREATE TABLE batches (id bigint, note text)
+CREATE FUNCTION open_batch() RETURNS text LANGUAGE plpgsql AS $$ BEGIN INSERT INTO batches VALUES (nextval('batch_numbers')); RETURN 'opened'; EXCEPTION WHEN OTHERS THEN INSERT INTO batches VALUES (0, SQLERRM); RETURN SQLERRM; END $$
+SELECT open_batch()
+SELECT open_batch()
+SELECT open_batch(), open_batch()
+SELECT open_batch()
+BEGIN
+SELECT open_batch()
+COMMIT
+TABLE batches

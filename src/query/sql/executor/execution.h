@@ -124,7 +124,6 @@ class Execution : public WorkMeter {
   ExecutionContext& context;
   const Execution* caller = nullptr;  // For a statement of a routine: the one that has called it.
   RoleId role_id = context.role_id;   // Inside a function with SECURITY DEFINER, its owner.
-  bool is_in_trial = false;           // Its writes and notices will be discarded.
   bool is_firing_trigger = false;
   bool is_calling_stable_function = false;  // Valid while a statement of a routine runs for it.
   bool has_finished_writes = false;         // It only fires the AFTER triggers of its plan.

@@ -272,7 +272,6 @@ Executor::~Executor() = default;
 void Executor::Invocation::apply_to(Execution& execution) const {
   execution.role_id = role_id;
   execution.caller = caller;
-  execution.is_in_trial = caller != nullptr && caller->is_in_trial;
 }
 
 template <typename RunPlan>
