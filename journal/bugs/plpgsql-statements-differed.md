@@ -13,6 +13,8 @@
 | `FOREACH` over NULL, a NULL or repeated option of `RAISE`*, and `GET STACKED DIAGNOSTICS` outside a handler* succeeded | They get PostgreSQL's errors |
 | `WHEN feature_not_supported` hid an unsupported construct*, and no handler caught the 55000 of `currval` | A handler catches only a raised 0A000, and any 55000 |
 | A `FOR` loop failed before its first iteration for an error in a later row* | Each row is converted when it is assigned, and the error of a query that has not written waits for PostgreSQL's batch |
+| A handler caught the end of a sequence on the snapshot, and the commit got 40001 for ever | The statement recorded only values. It now also records the 2200H |
+| `x.*` meant the record although the query has a table `x`; a `regclass` was assigned to text as its OID* | 42702; the name |
 | 201 of 249 condition names were unknown | The table is now that of PostgreSQL 15 |
 
 **Cost.** One more expression for each assignment to a variable of a domain. A function that relied on a cast in `RETURN QUERY` needs an explicit one, as in PostgreSQL.

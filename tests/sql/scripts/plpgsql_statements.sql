@@ -63,3 +63,6 @@ SELECT reduce_amount(6), reduce_amount(5)
 CREATE FUNCTION list_amounts(amount int) RETURNS SETOF positive LANGUAGE plpgsql AS $$ BEGIN RETURN NEXT amount; END $$
 SELECT count(*) FROM list_amounts(1)
 SELECT count(*) FROM list_amounts(0)
+-- A record and a table of one name, and a regclass as text or as an OID.
+DO $$ DECLARE x record; y record; BEGIN SELECT 7 AS id INTO x; SELECT x.* INTO y FROM payments x; END $$
+DO $$ DECLARE name text := 'payments'::regclass; id oid := 'payments'::regclass; BEGIN ASSERT name = 'payments' AND id::regclass::text = name; END $$

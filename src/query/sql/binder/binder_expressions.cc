@@ -52,6 +52,22 @@ bool is_null_literal(const Node& node) {
   return node.node_case == PG_QUERY__NODE__NODE_A_CONST && node.a_const->isnull != 0;
 }
 
+// Whether `subscript` is a string literal that cannot be the index of an array.
+bool is_object_key(const Node& subscript) {
+  return subscript.node_case == PG_QUERY__NODE__NODE_A_CONST &&
+         subscript.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL &&
+         std::string_view(subscript.a_const->sval->sval).find_first_not_of(" +-0123456789") !=
+             std::string_view::npos;
+}
+
+Expression convert_to_path_key(TypeCoercer& coercer, Expression key) {
+  const TypeId type = key.type.id;
+  if (!is_untyped(type) && !is_string_type(type) &&
+      !is_castable(type, TypeId::kInteger, CastContext::kImplicit))
+    throw_error(sqlstate::kDatatypeMismatch, "subscript type {} is not supported", get_type_name(type));
+  return coercer.coerce_expression(std::move(key), {TypeId::kText}, CastContext::kExplicit);
+}
+
 }  // namespace
 
 // Constructs that repeat an operand, such as BETWEEN, may bind it again. Counting here bounds the total.
@@ -162,15 +178,13 @@ Expression Binder::bind_subscripts(const PgQuery__AIndirection& node) {
     if (selector->node_case != PG_QUERY__NODE__NODE_A_INDICES) throw_unsupported("a field selection");
     const PgQuery__AIndices& indices = *selector->a_indices;
     if (result.type.id == TypeId::kJsonb && indices.is_slice == 0) {
-      Expression key = bind_node(*indices.uidx);
-      if (!is_untyped(key.type.id) && !is_string_type(key.type.id) &&
-          !is_castable(key.type.id, TypeId::kInteger, CastContext::kImplicit)) {
-        throw_error(sqlstate::kDatatypeMismatch, "subscript type {} is not supported",
-                    get_type_name(key.type.id));
+      // Stored index entries and checks depend on the operator, which differs only for a numeric key.
+      if (!tables_.empty() || is_object_key(*indices.uidx)) {
+        result = bind_binary_operator("->", std::move(result), *indices.uidx);
+      } else {
+        Expression key = convert_to_path_key(coercer_, bind_node(*indices.uidx));
+        result = make_function("jsonb_extract_path", make_list(std::move(result), std::move(key)));
       }
-      // Unlike the operator ->, a path ignores the type of its key.
-      key = coercer_.coerce_expression(std::move(key), {TypeId::kText}, CastContext::kExplicit);
-      result = make_function("jsonb_extract_path", make_list(std::move(result), std::move(key)));
       continue;
     }
     const Type type = result.type;

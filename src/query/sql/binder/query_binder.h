@@ -31,6 +31,7 @@ class QueryBinder final : public CatalogBinder {
     std::vector<NamedExpression> columns;
     bool needs_qualifier = false;  // A join has merged its columns.
     std::string schema;            // Only of a table or a view without an alias.
+    bool is_scalar = false;        // Of a function with one column, which is also its whole row.
   };
 
   struct VisibleWithItem {

@@ -124,6 +124,11 @@ Expression QueryBinder::bind_column_reference(NodeList fields) {
     column = find_column(std::span(scope->relations_).subspan(scope->hidden_relation_count_), name);
     has_relation |= !scope->relations_.empty();
   }
+  // Release 0.7.0 has stored views in which the column of a scalar function has the name of its relation.
+  if (column == nullptr && (fields.size() == 1 || (view_ != nullptr && get_string(*fields[0]) == name))) {
+    const VisibleRelation* relation = find_relation(name);
+    if (relation != nullptr && relation->is_scalar) column = relation->columns.data();
+  }
   if (parameter_index && column == nullptr) return bind_routine_parameter(*parameter_index);
   if (parameter_index && !routine_bindings_->prefers_columns &&
       routine_bindings_->parameters[*parameter_index].type.id != TypeId::kUnknown)

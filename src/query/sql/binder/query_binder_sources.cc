@@ -18,6 +18,44 @@ bool names_relation(const PgQuery__SelectStmt& node, std::string_view name) {
   return is_named;
 }
 
+// Its name takes precedence over that of the function and over an alias.
+std::optional<std::string_view> find_output_parameter(std::string_view function_name) {
+  if (function_name == "pg_partition_ancestors") return "relid";
+  if (function_name.starts_with("json_array_elements") || function_name.starts_with("jsonb_array_elements"))
+    return "value";
+  return std::nullopt;
+}
+
+// The items of WITH RECURSIVE can read later ones, which must be bound first. Cycles keep their order.
+std::vector<const PgQuery__CommonTableExpr*> sort_with_items(const PgQuery__WithClause& clause) {
+  std::vector<const PgQuery__CommonTableExpr*> items;
+  std::map<std::string_view, size_t> indexes;
+  for (const Node* node : NodeList(clause.ctes, clause.n_ctes)) {
+    indexes.emplace(node->common_table_expr->ctename, items.size());
+    items.push_back(node->common_table_expr);
+  }
+  if (clause.recursive == 0) return items;
+  std::vector<std::set<size_t>> dependencies(items.size());
+  for (size_t index = 0; index < items.size(); ++index) {
+    visit_nodes(items[index]->base, [&](const Node& node) {
+      if (node.node_case != PG_QUERY__NODE__NODE_RANGE_VAR || *node.range_var->schemaname != '\0') return;
+      const auto found = indexes.find(node.range_var->relname);
+      if (found != indexes.end() && found->second != index) dependencies[index].insert(found->second);
+    });
+  }
+  std::vector<const PgQuery__CommonTableExpr*> sorted_items;
+  while (sorted_items.size() < items.size()) {
+    add_current_cost(items.size());
+    size_t index = 0;
+    while (index < items.size() && (items[index] == nullptr || !dependencies[index].empty())) ++index;
+    if (index == items.size())
+      index = std::ranges::find_if(items, [](const auto* item) { return item != nullptr; }) - items.begin();
+    sorted_items.push_back(std::exchange(items[index], nullptr));
+    for (std::set<size_t>& remaining_indexes : dependencies) remaining_indexes.erase(index);
+  }
+  return sorted_items;
+}
+
 // Whether `branch` is a UNION like `node` and has no clause of its own.
 bool is_same_union(const PgQuery__SelectStmt& node, const PgQuery__SelectStmt& branch) {
   return node.op == PG_QUERY__SET_OPERATION__SETOP_UNION && branch.op == node.op && branch.all == node.all &&
@@ -38,8 +76,8 @@ void QueryBinder::bind_with_clause(const PgQuery__WithClause* clause) {
   if (clause == nullptr) return;
   // A recursive term keeps a pointer to its element.
   scope_->with_items_.reserve(clause->n_ctes);
-  for (const Node* node : NodeList(clause->ctes, clause->n_ctes))
-    bind_with_item(*node->common_table_expr, clause->recursive != 0);
+  for (const PgQuery__CommonTableExpr* item : sort_with_items(*clause))
+    bind_with_item(*item, clause->recursive != 0);
 }
 
 void QueryBinder::bind_with_item(const PgQuery__CommonTableExpr& node, bool is_recursive) {
@@ -123,6 +161,8 @@ Source QueryBinder::bind_source(const Node& node) {
     source.alias = alias->aliasname;
     apply_alias(*alias, relation_index);
   }
+  if (node.node_case == PG_QUERY__NODE__NODE_RANGE_FUNCTION)
+    scope_->relations_.back().is_scalar = scope_->relations_.back().columns.size() == 1;
   finish_source(source, start);
   --construct_depth_;
   return source;
@@ -278,7 +318,8 @@ void QueryBinder::bind_function_source(const PgQuery__RangeFunction& node, Sourc
   std::vector<SetFunction>& functions = scope_->query_.set_functions;
   const auto add_column = [&](const Node& value, const Node& call) {
     resolve_untyped(row.emplace_back(bind_in_clause(value, "functions in FROM", {false, false, true})));
-    names.push_back(derive_column_name(call));
+    const std::string name = derive_column_name(call);
+    names.emplace_back(find_output_parameter(name).value_or(name));
   };
   for (const Node* item : NodeList(node.functions, node.n_functions)) {
     const Node& call = *item->list->items[0];
@@ -304,9 +345,8 @@ void QueryBinder::bind_function_source(const PgQuery__RangeFunction& node, Sourc
     row[0] = call_function("_pg_option_name", make_list(std::move(row[0])));
     names = {"option_name", "option_value"};
   }
-  if (names.size() == 1 && node.alias != nullptr) names[0] = node.alias->aliasname;
-  // The name of an output parameter takes precedence over the alias.
-  if (source.name == "pg_partition_ancestors") names[0] = "relid";
+  if (names.size() == 1 && node.alias != nullptr && !find_output_parameter(source.name))
+    names[0] = node.alias->aliasname;
   if (node.ordinality != 0) {
     names.emplace_back("ordinality");
     if (!source.functions.empty()) source.ordinality_register = allocate_registers(1).begin;
@@ -394,9 +434,13 @@ void QueryBinder::merge_join_columns(const PgQuery__JoinExpr& node, size_t left_
     add_conjunct(make_operator("=", lower_expression(use_column(columns[0]->expression)),
                                lower_expression(use_column(columns[1]->expression))),
                  source.condition);
+    // An inner join prefers the side that needs no conversion.
+    const bool uses_right_side = node.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT ||
+                                 (node.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER &&
+                                  columns[0]->expression.type != type && columns[1]->expression.type == type);
     Expression value = source.join_kind == JoinKind::kFull
                            ? make_operation(ExpressionKind::kCoalesce, type, std::move(values), type.id)
-                           : std::move(values[node.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT ? 1 : 0]);
+                           : std::move(values[uses_right_side ? 1 : 0]);
     value.type = type;
     merged.columns.push_back({name, std::move(value)});
   }

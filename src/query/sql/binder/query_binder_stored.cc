@@ -151,7 +151,10 @@ Expression QueryBinder::bind_routine_parameter(size_t index) {
 std::optional<WholeRow> QueryBinder::find_whole_row(std::string_view name) {
   if (routine_bindings_ == nullptr || view_ != nullptr) return std::nullopt;
   const auto record = std::ranges::find(routine_bindings_->records, name, &RoutineBindings::Record::name);
-  if (record == routine_bindings_->records.end() || find_relation(name) != nullptr) return std::nullopt;
+  if (record == routine_bindings_->records.end()) return std::nullopt;
+  if (find_relation(name) != nullptr)
+    throw_error(sqlstate::kAmbiguousColumn, "\"{}\" is ambiguous: it names both a variable and a table",
+                name);
   size_t index = record->first_index;
   WholeRow row{bind_routine_parameter(index++)};
   for (const std::string& field_name : record->field_names)
@@ -171,6 +174,8 @@ void QueryBinder::convert_result(size_t index, Expression& result) {
   if (routine_bindings_ == nullptr || index >= routine_bindings_->result_types.size())
     return resolve_result_type(result);
   const Type type = routine_bindings_->result_types[index];
+  if (is_string_type(get_element_type(type.id))) adapt_for_output(result);
+  if (is_integer_type(get_base_type(type.id))) result = lower_expression(std::move(result));
   // Without an assignment cast, PL/pgSQL converts through the text form.
   CastContext context = CastContext::kAssignment;
   const bool is_other_enum =
