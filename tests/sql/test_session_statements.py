@@ -74,3 +74,36 @@ def test_binary_copy(shared_cluster, postgres):
         outcomes.append(outcome)
     assert outcomes[0] == outcomes[1]
     assert len(outcomes[0][-1]) == 2
+
+
+@pytest.mark.parametrize("is_in_block", [False, True])
+def test_execute_keeps_the_meaning_of_its_statement(comparison, is_in_block):
+    comparison.run_setup(
+        "CREATE TABLE sample (id int, due timestamptz, note text, day date)",
+        "SET TimeZone = 'UTC'",
+        "PREPARE add(int, text, date) AS INSERT INTO sample VALUES ($1, '2027-01-01 00:00', $2, $3)",
+        "PREPARE list AS SELECT * FROM sample",
+        "PREPARE remove AS DELETE FROM sample WHERE id = 1 RETURNING *",
+        "SET TimeZone = 'Asia/Tokyo'",
+    )
+    for statement in [
+        "EXECUTE add(1, 1e3, NULL)",
+        "EXECUTE add(4.5, .50, '2027-01-02')",
+        "EXECUTE add(-2.5, true, NULL)",
+        "EXECUTE add(3000000000, NULL, NULL)",
+        "EXECUTE add(true, NULL, NULL)",
+        "EXECUTE add(1, NULL, 20270102)",
+        "EXECUTE list",
+        "EXECUTE remove",
+        "ALTER TABLE sample ADD amount int",
+        "EXECUTE list",
+        "EXECUTE remove",
+        "ALTER TABLE sample DROP amount",
+        "EXECUTE list",
+    ]:
+        if is_in_block:
+            comparison.run_setup("BEGIN")
+        comparison.compare_statement(statement)
+        if is_in_block:
+            comparison.run_setup("COMMIT")
+    comparison.assert_no_difference(8)

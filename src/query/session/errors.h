@@ -62,4 +62,12 @@ template <typename... Arguments>
   throw SessionTerminated{sql::SqlError(code, fmt::format(format, std::forward<Arguments>(arguments)...))};
 }
 
+// pgJDBC and asyncpg prepare the statement again only if the error names this routine.
+[[nodiscard]] inline sql::SqlError make_result_type_error() {
+  return {sqlstate::kFeatureNotSupported,
+          "cached plan must not change result type",
+          {},
+          {.routine = "RevalidateCachedQuery"}};
+}
+
 }  // namespace redoguard

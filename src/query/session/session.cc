@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/reused_buffer.h"
+#include "query/session/session_commands.h"
 #include "query/sql/types/column_codec.h"
 
 namespace redoguard {
@@ -38,6 +39,11 @@ void report_truncated_identifiers(const sql::Statement& statement, SessionContex
   if (statement.truncation_notices.empty() || !context.are_notices_enabled()) return;
   for (const std::string& message : statement.truncation_notices)
     append_report(Severity::kNotice, sql::SqlError(sqlstate::kNameTooLong, message), context.output);
+}
+
+void set_literal_time_zone(const PreparedStatement& prepared, LoggedStatement& request) {
+  if (prepared.time_zone.name != request.time_zone.name)
+    request.literal_time_zone = std::make_shared<const sql::NamedTimeZone>(prepared.time_zone);
 }
 
 }  // namespace
@@ -185,7 +191,8 @@ bool Session::choose_short_query(const sql::Statement& statement) {
   return plan != nullptr && coordinator_.choose_point_lookup(statement, *plan);
 }
 
-void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_last) {
+void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_last,
+                                  const PreparedStatement* prepared) {
   const sql::Statement& statement = *parsed.statement;
   const bool is_committed_next = is_last && transaction_.state.block == TransactionBlock::kImplicit;
   const bool changes_portal_rows = may_change_portal_rows(statement);
@@ -202,6 +209,7 @@ void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_la
                           .savepoint_number = transaction_.get_savepoint_number(),
                           .assumed_role_id = context_.variables.get_values().assumed_role_id,
                           .constraint_modes = transaction_.state.constraint_modes};
+  if (prepared != nullptr) set_literal_time_zone(*prepared, request);
   if (!coordinator_.is_deferring()) {
     request.plan = plan_on_snapshot(parsed.statement, request.parameter_types);
   } else if (statement.locks_rows &&
@@ -301,8 +309,7 @@ void Session::plan_prepared_statement(PreparedStatement& prepared) {
   prepared.statement = apply_call_effect(prepared.statement, prepared.planning_types);
   prepared.plan = plan_for_description(prepared.statement, prepared.planning_types);
   if (described_plan && described_plan->columns != prepared.plan->columns) {
-    throw sql::SqlError(sqlstate::kFeatureNotSupported, "cached plan must not change result type", {},
-                        {.routine = "RevalidateCachedQuery"});
+    throw make_result_type_error();
   }
   prepared.parameter_types = prepared.plan->parameter_types;
   prepared.time_zone = context_.variables.get_values().time_zone;
@@ -485,7 +492,7 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
   }
   if (changes_portal_rows) start_bound_portals();
   if (portal.suspended_execution) {
-    coordinator_.confirm_row_locks();
+    prepare_next_fetch(portal);
   } else {
     start_portal(portal, row_limit);
   }
@@ -497,6 +504,14 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
   portal.has_failed = false;
   coordinator_.record_unsent_fetch(portal, execution->find_unsent_result(), is_started);
   if (!portal.is_finished) portal.suspended_execution = std::move(execution);
+}
+
+void Session::prepare_next_fetch(const Portal& portal) {
+  coordinator_.confirm_row_locks();
+  // A locking query compares its rows with the writes of the transaction.
+  const sql::Statement& statement = *portal.prepared->statement;
+  if (statement.locks_rows && !statement.is_write && transaction_.state.has_write)
+    coordinator_.prepare_snapshot();
 }
 
 void Session::start_portal(Portal& portal, uint64_t row_limit) {
@@ -514,9 +529,7 @@ void Session::start_portal(Portal& portal, uint64_t row_limit) {
       if (transaction_.may_commit_after_error()) plan_for_description(prepared.statement, resolved_types);
       // PostgreSQL fails the Bind, and postgres.js prepares the statement again only then.
       if (is_bind_last_in_output(portal)) context_.completed_output_size = portal.bind_output_begin;
-      // pgJDBC and asyncpg prepare the statement again only if the error names this routine.
-      throw sql::SqlError(sqlstate::kFeatureNotSupported, "cached plan must not change result type", {},
-                          {.routine = "RevalidateCachedQuery"});
+      throw make_result_type_error();
     }
     reserve_memory(prepared, plan.get());
     prepared.planning_types = resolved_types;
@@ -534,8 +547,7 @@ void Session::start_portal(Portal& portal, uint64_t row_limit) {
       .savepoint_number = std::min(transaction_.get_savepoint_number(), portal.last_savepoint_number),
       .assumed_role_id = context_.variables.get_values().assumed_role_id,
       .constraint_modes = transaction_.state.constraint_modes};
-  if (prepared.time_zone.name != request.time_zone.name)
-    request.literal_time_zone = std::make_shared<const sql::NamedTimeZone>(prepared.time_zone);
+  set_literal_time_zone(prepared, request);
   if (coordinator_.is_deferring()) {
     portal.deferral_id = coordinator_.get_deferral_id();
     coordinator_.defer_statement(std::move(request));
@@ -569,7 +581,11 @@ void Session::close_statement(std::string_view name) {
 }
 
 void Session::close_portal(std::string_view name) {
-  coordinator_.portals.set_entry(name, nullptr);
+  if (!coordinator_.held_cursors.contains(name)) {
+    coordinator_.portals.set_entry(name, nullptr);
+  } else if (!close_cursors(std::string(name), context_, coordinator_)) {
+    return;
+  }
   append_message(BackendMessage::kCloseComplete, {}, context_.output);
 }
 

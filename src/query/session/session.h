@@ -87,7 +87,11 @@ class Session {
   // Whether a round trip that ends after `last_statement` submits a commit or a locking read.
   [[nodiscard]] bool ends_with_program(const sql::Statement& last_statement) const;
   [[nodiscard]] bool choose_short_query(const sql::Statement& statement);
-  void run_query_statement(const sql::ParsedStatement& parsed, bool is_last);
+  // `prepared` is only for EXECUTE.
+  void run_query_statement(const sql::ParsedStatement& parsed, bool is_last,
+                           const PreparedStatement* prepared = nullptr);
+  // Precedes a fetch from Portal::suspended_execution.
+  void prepare_next_fetch(const Portal& portal);
   void run_command_portal(std::string_view name, uint64_t row_limit);
   void start_portal(Portal& portal, uint64_t row_limit);
   // If true, start_bound_portals must precede `statement`, on the snapshot.

@@ -79,21 +79,6 @@ bool run_savepoint_command(const sql::Statement& statement, TransactionCoordinat
   return true;
 }
 
-// An empty `name` stands for all. Returns false if the round was rewound.
-bool close_cursors(const std::string& name, SessionContext& context, TransactionCoordinator& coordinator) {
-  if (name.empty() ? !coordinator.held_cursors.empty() : coordinator.held_cursors.contains(name)) {
-    if (!coordinator.stop_deferring()) return false;
-    coordinator.transaction.snapshot.confirm_reads();
-    context.flush_output();
-    std::erase_if(coordinator.held_cursors,
-                  [&](const auto& entry) { return name.empty() || entry.first == name; });
-  } else if (!name.empty() && !coordinator.portals.find_entry(name)) {
-    sql::throw_error(sqlstate::kInvalidCursorName, R"(cursor "{}" does not exist)", name);
-  }
-  name.empty() ? coordinator.portals.remove_named_entries() : coordinator.portals.set_entry(name, nullptr);
-  return true;
-}
-
 // Also for ANALYZE and LOCK TABLE. Returns false if the round was rewound.
 bool check_vacuum_arguments(const sql::Statement& statement, SessionContext& context,
                             TransactionCoordinator& coordinator) {
@@ -162,6 +147,20 @@ void run_transaction_end(const sql::Statement& statement, SessionContext& contex
 }
 
 }  // namespace
+
+bool close_cursors(const std::string& name, SessionContext& context, TransactionCoordinator& coordinator) {
+  if (name.empty() ? !coordinator.held_cursors.empty() : coordinator.held_cursors.contains(name)) {
+    if (!coordinator.stop_deferring()) return false;
+    coordinator.transaction.snapshot.confirm_reads();
+    context.flush_output();
+    std::erase_if(coordinator.held_cursors,
+                  [&](const auto& entry) { return name.empty() || entry.first == name; });
+  } else if (!name.empty() && !coordinator.portals.find_entry(name)) {
+    sql::throw_error(sqlstate::kInvalidCursorName, R"(cursor "{}" does not exist)", name);
+  }
+  name.empty() ? coordinator.portals.remove_named_entries() : coordinator.portals.set_entry(name, nullptr);
+  return true;
+}
 
 std::vector<sql::ResultColumn> describe_session_command(const sql::Statement& statement) {
   if (statement.kind != StatementKind::kShow) return {};

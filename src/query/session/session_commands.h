@@ -13,5 +13,8 @@ namespace redoguard {
 // Appends the rows and the CommandComplete, unless the round is rewound. Throws sql::SqlError.
 void run_session_command(const sql::Statement& statement, FormatCodes formats, uint64_t row_limit,
                          SessionContext& context, TransactionCoordinator& coordinator);
+// An empty `name` stands for all. Returns false if the round was rewound.
+[[nodiscard]] bool close_cursors(const std::string& name, SessionContext& context,
+                                 TransactionCoordinator& coordinator);
 
 }  // namespace redoguard

@@ -1,8 +1,11 @@
 // The part of Session that runs PREPARE, EXECUTE and the statements on cursors. A cursor is a named portal.
 // One WITH HOLD has all its rows in memory from its DECLARE on.
 
+#include "query/session/errors.h"
 #include "query/session/session.h"
 #include "query/session/session_commands.h"
+#include "query/sql/functions/coercion.h"
+#include "query/sql/types/numeric.h"
 
 namespace redoguard {
 namespace {
@@ -38,6 +41,23 @@ void append_converted_row(std::vector<sql::ResultColumn> columns, FormatCodes fo
         sql::parse_text_value(sql::get_base_type(type), sql::take_bytes(row, size), time_zone, arena);
   }
   append_data_row(columns, formats, time_zone, values, output);
+}
+
+// The text of an argument of EXECUTE after its assignment cast to `target`.
+std::optional<std::string> convert_argument(const sql::SessionCommand& command, size_t index,
+                                            sql::TypeId target) {
+  const std::optional<std::string>& text = command.arguments[index];
+  const sql::TypeId type = sql::get_type_by_oid(command.parameter_type_oids[index]);
+  if (!text || sql::is_untyped(type)) return text;
+  if (!sql::is_castable(type, sql::get_base_type(target), sql::CastContext::kAssignment)) {
+    sql::throw_error(sqlstate::kDatatypeMismatch,
+                     "parameter ${} of type {} cannot be coerced to the expected type {}", index + 1,
+                     sql::get_type_name(type), sql::get_type_name(target));
+  }
+  if (type != sql::TypeId::kNumeric) return text;
+  const Bytes number = sql::parse_numeric(*text);
+  if (sql::is_integer_type(target)) return std::to_string(sql::convert_numeric_to_integer(number));
+  return sql::format_value(type, sql::Value::make_bytes(number), {});
 }
 
 }  // namespace
@@ -90,10 +110,15 @@ void Session::run_prepared_statement(const sql::Statement& command, bool is_last
   statement->literal_types = prepared->parameter_types;
   Bytes parameters;
   for (size_t index = 0; index < arguments.size(); ++index) {
-    sql::append_parameter(prepared->parameter_types[index], sql::WireFormat::kText, arguments[index],
+    const sql::TypeId type = prepared->parameter_types[index];
+    sql::append_parameter(type, sql::WireFormat::kText, convert_argument(command.command, index, type),
                           context_.variables.get_values().time_zone.zone, parameters);
   }
-  run_query_statement({std::move(statement), std::move(parameters)}, is_last);
+  if (has_row_description(*prepared->plan) &&
+      plan_for_description(prepared->statement, get_type_bytes(prepared->parameter_types))->columns !=
+          prepared->plan->columns)
+    throw make_result_type_error();
+  run_query_statement({std::move(statement), std::move(parameters)}, is_last, prepared.get());
 }
 
 std::shared_ptr<PreparedStatement> Session::plan_cursor_query(const sql::Statement& declaration,
@@ -222,7 +247,7 @@ void Session::fetch_from_cursor(const sql::Statement& statement, const Portal* p
   const sql::SessionCommand& command = statement.command;
   if (command.is_absolute && command.row_count <= cursor->position)
     sql::throw_error(sqlstate::kObjectNotInPrerequisiteState, "cursor can only scan forward");
-  if (cursor->suspended_execution) coordinator_.confirm_row_locks();
+  if (cursor->suspended_execution) prepare_next_fetch(*cursor);
   uint64_t row_count = command.row_count - (command.is_absolute ? cursor->position : 0);
   if (command.selects_last_row) advance_cursor(*cursor, std::exchange(row_count, 1) - 1, std::nullopt);
   row_count = advance_cursor(*cursor, row_count, formats);

@@ -150,6 +150,8 @@ void SnapshotExecution::start_execution() {
     transaction_.snapshot.release_unpinned_snapshot();
   }
   const ByteSpan parameters = transaction_.program.get_parameters(request_.parameters);
+  if (row_limit_ != 0 && request_.statement->locks_rows && !request_.statement->is_write)
+    locked_rows_ = std::make_unique<LockedRowTracker>();
   if (row_limit_ != 0 && plan_.reads_table && !transaction_.state.has_write) {
     if (!stack_charge_.set_size(Coroutine::kStackSize)) {
       sql::throw_error(
@@ -159,6 +161,8 @@ void SnapshotExecution::start_execution() {
     }
     // On its own pages the statement does not see what the transaction writes while it is suspended.
     generator_ = std::make_unique<Generator>([this, own_parameters = Bytes(parameters)] {
+      const auto original_pages = locked_rows_ ? transaction_.snapshot.make_unchanged_pages() : nullptr;
+      original_pages_ = original_pages.get();
       result_row_count_ =
           execute_plan(own_parameters, transaction_.snapshot.make_unchanged_pages()->get_context());
     });
@@ -168,6 +172,15 @@ void SnapshotExecution::start_execution() {
   result_row_count_ = request_.statement->is_write
                           ? execute_write()
                           : execute_plan(parameters, transaction_.snapshot.get_run());
+  if (locked_rows_) locked_rows_->read_original_rows(transaction_.snapshot.get_run());
+}
+
+void SnapshotExecution::check_locked_rows() {
+  if (!transaction_.state.has_write) return locked_rows_->check_next_result_row(nullptr);
+  if (!is_buffering_) locked_rows_->read_original_rows(original_pages_->get_context());
+  is_accessing_setting_ = true;  // A writer cannot repeat this error either.
+  locked_rows_->check_next_result_row(&transaction_.snapshot.get_run());
+  is_accessing_setting_ = false;
 }
 
 uint64_t SnapshotExecution::execute_write() {
@@ -217,7 +230,7 @@ sql::ExecutionContext SnapshotExecution::make_execution_context() {
 }
 
 uint64_t SnapshotExecution::execute_plan(ByteSpan parameters, const RunContext& run) try {
-  return run_executor(parameters, run, nullptr);
+  return run_executor(parameters, run, locked_rows_.get());
 } catch (const sql::SqlError& error) {
   log_error(error);
   throw;
@@ -238,6 +251,11 @@ uint64_t SnapshotExecution::run_executor(ByteSpan parameters, const RunContext& 
 }
 
 void SnapshotExecution::write_row(std::span<const sql::Value> values) {
+  if (locked_rows_) {
+    locked_rows_->finish_result_row();
+    locked_rows_memory_.set_size(locked_rows_->get_memory_size());
+    if (!is_buffering_) check_locked_rows();
+  }
   if (is_buffering_) {
     const size_t old_size = buffered_rows_.size();
     append_result_row(plan_, request_.result_formats, time_zone_, values, buffered_rows_,
@@ -259,6 +277,7 @@ void SnapshotExecution::write_row(std::span<const sql::Value> values) {
 
 bool SnapshotExecution::fetch_buffered_rows() {
   while (!is_fetch_complete() && buffered_row_offset_ < buffered_rows_.size()) {
+    if (locked_rows_) check_locked_rows();
     const ByteSpan rows = ByteSpan(buffered_rows_).substr(buffered_row_offset_);
     const ByteSpan row = rows.substr(0, get_message_size(rows));
     buffered_row_offset_ += row.size();
@@ -536,11 +555,13 @@ std::optional<sql::TimeZone> SnapshotExecution::resolve_time_zone(std::string_vi
 int64_t SnapshotExecution::take_next_value(uint64_t sequence_id, ByteSpan sequence) {
   if (transaction_.state.is_read_only)
     sql::throw_error(sqlstate::kReadOnlyTransaction, "cannot execute nextval() in a read-only transaction");
-  // A writer cannot repeat an error of a reservation.
-  is_accessing_setting_ = true;
-  const int64_t value = context_.sequences.take_next_value(sequence_id, sequence);
-  is_accessing_setting_ = false;
-  return value;
+  try {
+    return context_.sequences.take_next_value(sequence_id, sequence);
+  } catch (const sql::SqlError& error) {
+    // A writer cannot repeat any other error of a reservation.
+    is_accessing_setting_ = error.code != sqlstate::kSequenceGeneratorLimitExceeded;
+    throw;
+  }
 }
 
 std::optional<int64_t> SnapshotExecution::find_current_value(uint64_t sequence_id) {

@@ -2,6 +2,7 @@
 
 #include "common/fiber/generator.h"
 #include "query/program/result_digest.h"
+#include "query/session/locked_row_tracker.h"
 #include "query/session/transaction.h"
 #include "query/sql/executor/lock_decisions.h"
 
@@ -53,6 +54,8 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions, sql::Sequen
   uint64_t run_executor(ByteSpan parameters, const RunContext& run, sql::RowLockObserver* observer);
   // Runs a write, and repeats it after each wait for a duplicate key.
   uint64_t execute_write();
+  // Precedes each row of a result with `locked_rows_`.
+  void check_locked_rows();
   // Accounts for the row at `row_offset` of the output.
   void finish_row(size_t row_offset);
   [[nodiscard]] bool is_fetch_complete() const { return row_limit_ != 0 && fetched_row_count_ == row_limit_; }
@@ -122,7 +125,10 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions, sql::Sequen
   SessionMemory::Reservation buffer_memory_{context_.memory};
   size_t buffered_row_offset_ = 0;
   MemoryCharge stack_charge_{context_.environment.portal_stack_budget};
-  std::function<void(ByteSpan)> consume_row_;  // Valid during fetch_cursor_rows.
+  std::function<void(ByteSpan)> consume_row_;      // Valid during fetch_cursor_rows.
+  std::unique_ptr<LockedRowTracker> locked_rows_;  // For a locking query that is fetched in parts.
+  SnapshotPageAccess* original_pages_ = nullptr;   // For `locked_rows_`, while `generator_` runs.
+  SessionMemory::Reservation locked_rows_memory_{context_.memory};
   std::unique_ptr<Generator> generator_;
 };
 

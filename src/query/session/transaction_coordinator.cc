@@ -553,6 +553,10 @@ void TransactionCoordinator::roll_back_to_savepoint(std::string_view name) {
   const SavepointPointer savepoint = transaction.get_savepoint(name);
   portals.remove_entries_if(
       [&](const Portal& portal) { return portal.last_savepoint_number >= savepoint->number; });
+  std::erase_if(held_cursors, [&](const auto& entry) {
+    return entry.second->held_rows->transaction_start_time == transaction.state.monotonic_start_time &&
+           entry.second->last_savepoint_number >= savepoint->number;
+  });
   transaction.roll_back_to_savepoint(savepoint);
   submitter_.release_savepoint_locks(savepoint->number);
   accessed_rows_.clear();

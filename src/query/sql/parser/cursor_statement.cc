@@ -31,10 +31,25 @@ std::optional<std::string> read_execute_argument(const Node& node) {
   return get_option_text(node);
 }
 
+TypeId get_literal_type(const PgQuery__AConst& literal) {
+  switch (literal.val_case) {
+    case PG_QUERY__A__CONST__VAL_IVAL:
+      return TypeId::kInteger;
+    case PG_QUERY__A__CONST__VAL_FVAL:
+      return TypeId::kNumeric;
+    case PG_QUERY__A__CONST__VAL_BOOLVAL:
+      return TypeId::kBoolean;
+    default:
+      return TypeId::kUnknown;
+  }
+}
+
 Statement classify_execute(const PgQuery__ExecuteStmt& node) {
   Statement statement{.kind = StatementKind::kExecute, .command_tag = "EXECUTE", .name = node.name};
-  for (const Node* argument : NodeList(node.params, node.n_params))
+  for (const Node* argument : NodeList(node.params, node.n_params)) {
     statement.command.arguments.push_back(read_execute_argument(*argument));
+    statement.command.parameter_type_oids.push_back(get_type_oid(get_literal_type(*argument->a_const)));
+  }
   return statement;
 }
 

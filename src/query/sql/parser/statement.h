@@ -70,7 +70,7 @@ enum class CallEffect : uint8_t { kNone, kLocksRows, kWrites, kChangesSchema };
 // The arguments of the statements on cursors and prepared statements.
 struct SessionCommand {
   std::string query;                                  // kPrepare, kDeclareCursor.
-  std::vector<uint32_t> parameter_type_oids;          // kPrepare.
+  std::vector<uint32_t> parameter_type_oids;          // kPrepare. For kExecute, of `arguments`.
   std::vector<std::optional<std::string>> arguments;  // kExecute. nullopt is NULL.
   bool is_binary = false;
   bool is_held = false;
