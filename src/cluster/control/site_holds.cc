@@ -31,7 +31,13 @@ std::vector<RetentionHold> compute_site_holds(const ClusterRecord& record, const
     // A site of unknown state or of an earlier epoch may need everything.
     const bool is_known = peer.last_status && peer.last_status->is_in_epoch_of(record);
     const Checkpoint checkpoint = is_known ? peer.last_status->get_recovery_checkpoint() : Checkpoint{};
-    extend_hold(standbys, stream_count, checkpoint.starts, checkpoint.scn);
+    // Such a site may never apply the statement that frees space, and its seed would copy the freed data.
+    const bool is_stalled_by_full_disk =
+        is_known && peer.is_reachable && site != record.configuration.synchronous_site &&
+        peer.last_status->get_role() == SiteRole::kStandby && peer.last_status->storage.view.is_disk_full &&
+        get_transport_lag(status, *peer.last_status) > kMaxTransitLag;
+    extend_hold(standbys, stream_count, checkpoint.starts,
+                is_stalled_by_full_disk ? kMaxScn : checkpoint.scn);
     if (!peer.is_reachable || !peer.last_status) continue;
     const SiteStatus& peer_status = *peer.last_status;
     // A deletion would restart the seed, also after a third site has lost its redo.

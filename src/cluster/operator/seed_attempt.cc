@@ -275,7 +275,10 @@ Task<Result<>> attempt_seed(SiteCopy& copy) {
   }
   const std::optional<CopyProgress>& stored = target.control.copy;
   // The redo after the checkpoint of an earlier command may change a skipped page.
-  const bool can_resume = stored && !stored->is_rewind && !has_lost_copy(target) &&
+  // An earlier command may have filled the disk with data that the primary has deleted since.
+  const bool needs_space =
+      copy.options.discards_data && !copy.has_begun_seed && target.storage.view.is_disk_full;
+  const bool can_resume = stored && !stored->is_rewind && !has_lost_copy(target) && !needs_space &&
                           target.is_in_epoch_of(copy.record) &&
                           stored->source_start_id == copy.source.storage.view.storage_start_id &&
                           is_redo_retained(copy.source, stored->checkpoint) &&

@@ -84,7 +84,13 @@ SiteReport describe_site(const ClusterState& state, const std::string& site,
   report.role = get_role_name(record, site, *status);
   for (const auto& [instance, links] : responses.at(site).links)
     std::ranges::copy(links.unreachable_sites, std::back_inserter(report.unreachable_sites));
-  if (status->storage.view.is_disk_full) add_reason(report, fmt::format("the disk of site {} is full", site));
+  if (status->storage.view.is_disk_full) {
+    add_reason(report, fmt::format("the disk of site {} is full", site));
+    if (status->get_role() == SiteRole::kStandby && site != record.configuration.synchronous_site) {
+      add_reason(report,
+                 fmt::format("site {} may need more space or a seed; see the runbook \"Full disk\"", site));
+    }
+  }
   if (!status->storage.corruptions.is_empty()) {
     add_reason(report, fmt::format("the storage of site {} is damaged: {}", site,
                                    status->storage.corruptions.get_description()));

@@ -283,6 +283,21 @@ TEST(ValuesTest, AStalledExaminationDelaysNoReleaseOnceTheDiskIsNearlyFull) {
   });
 }
 
+TEST(ValuesTest, AStandbyWithAFullDiskThatLagsHoldsBackNoDeletion) {
+  check_value_scenario([](ValueScenario& scenario) {
+    scenario.fill_table("dropped");
+    scenario.run_for(1s);
+    for (const Host& host : scenario.cluster.list_instances("c")) scenario.cluster.stop_host(host);
+    const Scn scn = scenario.commit_transaction({{"DROP TABLE dropped"}}).scn;
+    scenario.run_for(6s);
+    EXPECT_LT(scenario.get_storage_status("a").deletion_scn, scn);
+    scenario.cluster.get_disk("c").set_capacity(0);
+    scenario.wait_until("the deletion", [&] { return scenario.get_storage_status("a").deletion_scn >= scn; });
+    scenario.cluster.get_disk("c").set_capacity(SimulatedDisk::kDefaultCapacity);
+    for (const Host& host : scenario.cluster.list_instances("c")) scenario.cluster.start_host(host);
+  });
+}
+
 // With a low retention limit, the redo of the relocation made each seed fail, also without any client.
 TEST(ValuesTest, RelocationPausesDuringASeed) {
   check_value_scenario(
