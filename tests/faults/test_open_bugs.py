@@ -1,0 +1,157 @@
+"""Stalls of docs/known-issues.md. Each lasts as long as its trigger, whatever the speed of the machine."""
+
+import contextlib
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from faults.scenario import wait_for_writable_primary
+from harness import wait_until
+
+STALL_TIMEOUT = 4
+
+
+class StallFound(Exception):
+    pass
+
+
+pytestmark = pytest.mark.xfail(strict=True, raises=StallFound, reason="see docs/known-issues.md")
+
+
+def create_accounts(cluster):
+    wait_for_writable_primary(cluster, "a")
+    with cluster.connect("a.1") as connection:
+        connection.execute("CREATE TABLE accounts (id int PRIMARY KEY, balance bigint)")
+        connection.execute("INSERT INTO accounts VALUES (1, 0)")
+    wait_until(lambda: cluster.get_status()["sites"]["b"]["holds_all_commits"], "holds_all_commits on b")
+
+
+def stop_etcd_majority(cluster):
+    cluster.run_dev("kill", "b.etcd")
+    cluster.run_dev("kill", "c.etcd")
+
+
+def require_commit(cluster, timeout=STALL_TIMEOUT):
+    def commit_update():
+        with cluster.connect("a.1", target_session_attrs="read-write") as connection:
+            connection.execute("SET statement_timeout = '2s'")
+            return connection.execute("UPDATE accounts SET balance = balance + 1 WHERE id = 1").rowcount
+
+    try:
+        wait_until(commit_update, "a commit on a.1", timeout, ignored=(psycopg.OperationalError,))
+    except TimeoutError as error:
+        raise StallFound(error) from error
+
+
+@contextlib.contextmanager
+def run_large_transaction(cluster, execute_statement):
+    """Yields a second connection, whose timeouts raise StallFound. Cancels the statement afterwards."""
+    with cluster.connect() as payer, cluster.connect() as connection, ThreadPoolExecutor(1) as executor:
+        payer.execute(f"SET statement_timeout = '{STALL_TIMEOUT}s'")
+        connection.execute("SET statement_timeout = '60s'")
+        statement = executor.submit(execute_statement, connection)
+        try:
+            yield payer
+        except psycopg.errors.QueryCanceled as error:
+            raise StallFound(error) from error
+        finally:
+            wait_until(lambda: connection.cancel() or statement.done(), "the end of the large transaction")
+
+
+def test_commits_resume_after_a_standby_restart_in_an_etcd_outage(start_cluster):
+    cluster = start_cluster(instance_count=1)
+    create_accounts(cluster)
+    stop_etcd_majority(cluster)
+    cluster.run_dev("kill", "b.storage")
+    cluster.run_dev("start", "b.storage")
+    for _ in range(10):
+        require_commit(cluster)
+        time.sleep(1)
+
+
+def test_instance_with_a_late_link_commits_in_an_etcd_outage(start_cluster):
+    cluster = start_cluster(instance_count=2)
+    create_accounts(cluster)
+    cluster.run_dev("link", "a.1", "b", "--rtt", "600ms", "--one-way")
+    stop_etcd_majority(cluster)
+    for _ in range(15):  # The lease in etcd must expire first.
+        require_commit(cluster)
+        time.sleep(1)
+
+
+def test_commits_resume_when_an_etcd_outage_begins_in_a_switchover(start_cluster):
+    cluster = start_cluster(instance_count=1, arguments=["--async-rtt", "200ms"])
+    create_accounts(cluster)
+    target_pid = cluster.list_processes()["c.1"]["pid"]
+
+    def count_records():
+        return cluster.read_log("a.1").count("configuration: version")
+
+    record_count = count_records()
+    with ThreadPoolExecutor(1) as executor:
+        command = executor.submit(cluster.run_command, "switchover", "--to", "c", "--timeout", "10s")
+        wait_until(lambda: count_records() > record_count or command.done(), "a new record", interval=0.005)
+        os.kill(target_pid, signal.SIGSTOP)  # The switchover now lasts until its cancellation after 5 s.
+        stop_etcd_majority(cluster)
+        os.kill(target_pid, signal.SIGCONT)
+        if cluster.get_status()["refusal"] != "a switchover is in progress":
+            pytest.skip("the etcd outage did not begin during the switchover")
+        require_commit(cluster, timeout=8)
+
+
+def test_first_call_of_a_long_function_does_not_wait_for_a_large_transaction(start_cluster):
+    cluster = start_cluster(instance_count=1)
+    create_accounts(cluster)
+    function_names = [f"charge_fee_{index}" for index in range(3)]
+    branches = "".join(
+        f"WHEN {kind} THEN UPDATE accounts SET balance = balance - {kind} WHERE id = 1; "
+        for kind in range(400)
+    )
+    with cluster.connect() as connection:
+        for name in function_names:
+            connection.execute(
+                f"CREATE FUNCTION {name}(kind int) RETURNS void LANGUAGE plpgsql "
+                f"AS $$ BEGIN CASE kind {branches} END CASE; END $$"
+            )
+        connection.execute("CREATE TABLE reports (id int PRIMARY KEY, total bigint)")
+        connection.execute("INSERT INTO reports VALUES (1, 0)")
+        connection.execute("UPDATE accounts SET balance = 0 WHERE id = 1")
+
+    def update_report(connection):
+        connection.execute(f"UPDATE reports SET total = (SELECT count(*) FROM generate_series(1, {10**12}))")
+
+    with run_large_transaction(cluster, update_report) as payer:
+        for name in function_names:  # The first call may precede the large transaction.
+            time.sleep(2)
+            payer.execute(f"SELECT {name}(1)")
+
+
+def test_ascending_copy_locks_no_other_row_of_a_table_with_random_keys(start_cluster):
+    cluster = start_cluster(instance_count=1, cache_size="128MiB")
+    wait_for_writable_primary(cluster, "a")
+    row_count, key_distance, gap_index = 100_000, 1_000_000, 50_000
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE payments (id bigint PRIMARY KEY, amount int, note text)")
+        for start in range(0, row_count, 10_000):
+            connection.execute(
+                f"INSERT INTO payments SELECT i * 61803 % {row_count} * {key_distance}, 0, repeat('n', 200) "
+                f"FROM generate_series({start}::bigint, {start + 9999}) i"
+            )
+        connection.execute(
+            "CREATE FUNCTION delay_copy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN LOOP END LOOP; END $$;"
+            "CREATE TRIGGER delay_copy AFTER INSERT ON payments EXECUTE FUNCTION delay_copy()"
+        )
+
+    def copy_rows(connection):
+        with connection.cursor().copy("COPY payments FROM STDIN") as copy:
+            copy.write("".join(f"{gap_index * key_distance + 1 + row}\t1\tx\n" for row in range(row_count)))
+
+    with run_large_transaction(cluster, copy_rows) as payer:
+        for row_distance in range(200, 1500, 100):
+            time.sleep(1)
+            for row_index in (gap_index - row_distance, gap_index + row_distance):
+                payer.execute("UPDATE payments SET amount = 1 WHERE id = %s", [row_index * key_distance])
