@@ -112,3 +112,9 @@ def test_stored_database_opens_with_its_rows_and_redo(output_directory, format_v
         with cluster.connect("b.2") as connection:
             assert connection.execute("DELETE FROM entries").rowcount == len(expected_rows)
         assert "identical on sites a, b, c" in cluster.run_command("verify").stdout
+        if format_version == 6:
+            # Until `upgrade finalize`, 0.7.0 must be able to open the directories again.
+            cluster.run_dev("down")
+            control_files = list(directory.glob("*.storage/control-*"))
+            assert [file.read_bytes()[4] for file in control_files] == [5] * 6
+            assert not list(directory.glob("*.storage/cluster-version"))

@@ -53,7 +53,9 @@ def test_seed_starts_again_after_its_target_has_lost_page_scns(start_cluster):
     replace_with_empty_disk(cluster, "c")
     with pause_command(cluster, "c", PausePoint("before", "ResetStreams", 2), "seed", "c"):
         cluster.run_dev("kill", "c.storage")
-    for file in get_data_directory(cluster, "c").glob("page-scn-log-*"):
+    log_files = list(get_data_directory(cluster, "c").glob("page-scn-log-*"))
+    assert log_files
+    for file in log_files:
         with file.open("r+b") as log_file:
             log_file.write(bytes(2**20))
     cluster.run_dev("start", "c.storage")

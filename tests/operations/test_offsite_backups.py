@@ -94,6 +94,7 @@ def test_backup_survives_a_failover_and_an_outage_of_the_store(start_cluster, ob
     listing = object_store.send_request("GET", "").decode()
     # A large part may have replaced the first small one, which then stays for a while.
     first_parts = re.findall(r"<Key>[^<]*/(blocks-\d+/0+-\d+)</Key>", listing)
-    for part in first_parts:
+    file_name = first_parts[0].split("/")[0]
+    for part in [part for part in first_parts if part.startswith(f"{file_name}/")]:
         object_store.send_request("DELETE", f"/clearing%20house/%C3%A9t%C3%A9/{part}")
-    assert first_parts[0].split("/")[0] in read_refusal("backup", URL, "--verify")
+    assert file_name in read_refusal("backup", URL, "--verify")

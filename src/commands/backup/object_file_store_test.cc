@@ -81,9 +81,14 @@ TEST_F(ObjectFileStoreTest, ReaderSurvivesTheReplacementOfSmallParts) {
     }
     EXPECT_TRUE(read_payloads(*early_reader) == early_content);
     EXPECT_TRUE(read_payloads(writer) == expected);
+    // The running writer deletes replaced parts in the background, after a commit.
+    const auto has_few_objects = [&] {
+      return objects_->list_objects("")->size() < ObjectOutputFile::kMaxSmallPartCount + 10;
+    };
+    const auto deadline = std::chrono::steady_clock::now() + 60s;
+    while (!has_few_objects() && std::chrono::steady_clock::now() < deadline) writer.commit_changes();
   }
   EXPECT_TRUE(read_payloads(open_directory(Access::kRead)) == expected);
-  open_directory(Access::kWrite);
   EXPECT_LT(objects_->objects.size(), ObjectOutputFile::kMaxSmallPartCount + 10);
   EXPECT_LT(objects_->uploaded_size, 2 * expected.size());
 }

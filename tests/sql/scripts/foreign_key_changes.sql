@@ -53,7 +53,7 @@ ALTER TABLE refunds DROP COLUMN note, ADD FOREIGN KEY (original) REFERENCES refu
 ALTER TABLE refunds ALTER original TYPE bigint
 DO $$ BEGIN ALTER TABLE refunds ALTER original TYPE bigint USING original + 1; EXCEPTION WHEN foreign_key_violation THEN RAISE division_by_zero; END $$
 SELECT * FROM refunds
-SELECT count(*) FROM pg_constraint WHERE contype = 'f' AND NOT convalidated
+SELECT count(*) FROM pg_constraint WHERE contype = 'f' AND NOT convalidated AND connamespace = 'script'::regnamespace
 -- A mode of SET CONSTRAINTS cannot follow a rename.
 BEGIN
 SET CONSTRAINTS old_key IMMEDIATE

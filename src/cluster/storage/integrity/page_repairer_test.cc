@@ -141,8 +141,8 @@ TEST_F(PageRepairTest, StoredVersionReplacesAPageThatTheApplierHasReceivedAsInva
 TEST_F(PageRepairTest, UnlistedPageThatTheApplierHasReceivedNeedsANewApplier) {
   constexpr uint64_t kPageCount = 8200;
   for (uint64_t start = 3; start < kPageCount; start += 16) {
-    std::vector<PageId> page_ids;
-    for (uint64_t index = 0; index < 16; ++index) page_ids.push_back({start + index});
+    std::vector<PageId> page_ids(16);
+    for (uint64_t index = 0; index < page_ids.size(); ++index) page_ids[index] = {start + index};
     for (TestStandby* standby : {static_cast<TestStandby*>(this), &peer}) {
       WritePages write = standby->make_page_write(page_ids, 1);
       write.is_urgent = true;
