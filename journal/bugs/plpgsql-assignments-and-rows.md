@@ -11,4 +11,8 @@
 
 **Cost.** A stored function that relied on the former numbering now reads another parameter, as it does in PostgreSQL.
 
+**Regression,** found by a model's test of the fix. With a `NOT NULL` domain, an SQL function without a row and an argument from an outer join got 23502.
+PostgreSQL checks only a conversion, but expressions here have only base types. NULL now passes wherever the value may already have the domain.
+So a NULL from a column of the base type passes too, as in 0.7.0, whereas PostgreSQL refuses it.
+
 **Test.** `tests/sql/scripts/routine_assignments.sql`.

@@ -19,6 +19,9 @@
 
 **Cost.** One more expression for each assignment to a variable of a domain. A function that relied on a cast in `RETURN QUERY` needs an explicit one, as in PostgreSQL.
 
+**Regression,** found by a model's test of the fix. `RAISE DEBUG '%', NEW` in a trigger failed every write with 0A000, because the arguments now ran.
+Each argument is now a step of its own, which is skipped if its planning gets 0A000 or 42883. Such an argument is planned again at each call.
+
 **Not changed.** Definitions that PostgreSQL refuses, such as a repeated declaration, are still accepted, because stored ones must keep loading.
 A failed conversion in `SELECT ... INTO a, b` assigns neither variable, whereas PostgreSQL has assigned `a`.
 

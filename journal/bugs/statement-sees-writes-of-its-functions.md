@@ -14,5 +14,8 @@ the statement would read, and so own, the pages of all rows.
 **Cost.** None for a call without a table, or after the only scan of a table. Otherwise one copy of each changed row, up to 256 MiB per table. A repeated scan that is not by
 the primary key tests each moved row. A scan in key order cannot merge those rows, and gets 0A000.
 
+**Regressions,** found by a model's test of the fix. A write that a failed block had undone still caused 21000 in an upsert and 0A000 in an ordered scan, and so did a change of another index
+than the scanned one. Changes are now recorded per index, in a log that a failed block truncates. Each takes about 48 bytes.
+
 **Tests.** `tests/sql/scripts/function_visibility.sql`, and generated queries in `tests/sql/test_side_effects.py`. Those found that the first fix let an uncorrelated subquery
 of a condition write in the middle of a scan.

@@ -11,7 +11,7 @@
 | An outer condition on a subquery that groups, has a window or is a `UNION`* | Posted the rejected rows | The condition enters that subquery where PostgreSQL's does |
 | A function in the `FROM` of a correlated subquery | Ran for each outer row | The planner knows which operators repeat, and keeps the function's rows |
 | `WITH p AS (SELECT post(id) ...) ... LIMIT 1` | Posted every row | An item with one scan streams |
-| `SELECT post(id) INTO`, and an SQL function | Posted every row | They stop after the first row, unless the statement itself writes |
+| `SELECT post(id) INTO`, and an SQL function | Posted every row | They stop after the first row. Only an SQL function completes a query whose `WITH` writes; the first fix did so for `INTO` too, which a model's test of it found |
 | `INSERT (b, a) VALUES (currval(...), nextval(...))`, or such a default | Stored the previous row's ID | Volatile defaults join the values, and one row has the order of the table's columns |
 | `currval` in the `RETURNING` of a joined `UPDATE`, or beside a writing `WITH` item | Gave every row the last ID | It is computed with the row's assignments; beside several rows of an item it gets 0A000 |
 | An Execute with a row limit | Committed the writes of all rows | The writer stops a query at the last fetched row |

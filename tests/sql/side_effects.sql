@@ -97,6 +97,9 @@ SELECT post_first()
 DO $$ DECLARE result int; BEGIN SELECT post(id) INTO result FROM pending; END $$
 DO $$ DECLARE result int; BEGIN EXECUTE 'SELECT post(id) FROM pending' INTO result; END $$
 DO $$ BEGIN PERFORM post(id) FROM pending; END $$
+DO $$ DECLARE result int; BEGIN WITH changed AS (UPDATE pending SET bank = bank RETURNING id) SELECT post(0) INTO result FROM changed; END $$
+DO $$ DECLARE result int; BEGIN WITH added AS (INSERT INTO approved SELECT 9 WHERE post(9) < 0) SELECT post(0) INTO result FROM pending; END $$
+SELECT post_changed()
 SELECT post_until(10, 1)
 SELECT post_until(60, 11)
 SELECT post_until(70, 0)

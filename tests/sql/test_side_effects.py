@@ -20,6 +20,8 @@ SETUP = [
     "INSERT INTO calls VALUES ((SELECT count(*) FROM calls), payment_id); RETURN payment_id; END $$",
     "CREATE FUNCTION post_first() RETURNS int LANGUAGE sql "
     "AS 'SELECT post(id) FROM pending ORDER BY priority'",
+    "CREATE FUNCTION post_changed() RETURNS int LANGUAGE sql "
+    "AS 'WITH changed AS (UPDATE pending SET bank = bank RETURNING id) SELECT post(0) FROM changed'",
     "CREATE FUNCTION post_until(row_count int, last_id int) RETURNS int LANGUAGE plpgsql AS $$ "
     "DECLARE id int; BEGIN FOR id IN SELECT post(n) FROM generate_series(1, row_count) n LOOP "
     "EXIT WHEN id = last_id; END LOOP; RETURN id; END $$",

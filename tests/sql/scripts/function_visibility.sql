@@ -36,3 +36,17 @@ CREATE FUNCTION open_account() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF N
 CREATE TRIGGER open_account BEFORE INSERT ON accounts FOR EACH ROW EXECUTE FUNCTION open_account()
 INSERT INTO accounts VALUES (7, 5, 9) ON CONFLICT (id) DO UPDATE SET balance = 5
 INSERT INTO accounts VALUES (1, 5, 1) ON CONFLICT (id) DO UPDATE SET balance = 5 RETURNING id, balance
+-- A row moves only in the indexes whose entries change.
+CREATE TABLE payments (id int PRIMARY KEY, day int, status text)
+CREATE INDEX ON payments (day)
+CREATE INDEX ON payments (status)
+INSERT INTO payments SELECT n, n, 'new' FROM generate_series(1, 5) n
+CREATE FUNCTION settle(payment_id int) RETURNS int LANGUAGE sql AS $$ UPDATE payments SET status = 'done', day = day WHERE id = payment_id RETURNING id $$
+SELECT settle(5), (SELECT day || status FROM payments ORDER BY day DESC LIMIT 1), (SELECT sum(id) FROM payments WHERE status = 'new'), (SELECT count(*) FROM payments WHERE status = 'done')
+-- The writes of a failed block do not count, and earlier and later ones do.
+CREATE FUNCTION try_delete(payment_id int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN DELETE FROM payments WHERE id = payment_id; RAISE 'undo'; EXCEPTION WHEN OTHERS THEN RETURN 0; END $$
+SELECT try_delete(5), (SELECT max(id) FROM payments), (SELECT max(day) FROM payments)
+SELECT settle(1), try_delete(1), try_delete(2), settle(2), (SELECT min(id) FROM payments), (SELECT sum(id) FROM payments WHERE status = 'new'), (SELECT sum(id) FROM payments WHERE status = 'done')
+CREATE FUNCTION try_update() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE payments SET day = 0 WHERE id = NEW.id; RAISE 'undo'; EXCEPTION WHEN OTHERS THEN RETURN NEW; END $$
+CREATE TRIGGER try_update BEFORE INSERT ON payments FOR EACH ROW EXECUTE FUNCTION try_update()
+INSERT INTO payments VALUES (3, 1) ON CONFLICT (id) DO UPDATE SET day = payments.day + 10 RETURNING day

@@ -12,6 +12,12 @@ CREATE FUNCTION add_row() RETURNS int LANGUAGE sql AS 'INSERT INTO staging VALUE
 DO $$ BEGIN RAISE LOG '%', add_row(); RAISE DEBUG USING MESSAGE = add_row(); END $$
 SELECT count(*) FROM staging
 DO $$ BEGIN RAISE DEBUG '%', 1 / 0; END $$
+CREATE TABLE traced (id int PRIMARY KEY)
+CREATE FUNCTION trace_row() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN SELECT 1 AS a, 2 AS b INTO r; RAISE DEBUG '% % % %', NEW, OLD, add_row(), r; RAISE LOG '%', txid_current() USING DETAIL = NEW::text; RETURN NEW; END $$
+CREATE TRIGGER trace_row BEFORE INSERT ON traced FOR EACH ROW EXECUTE FUNCTION trace_row()
+INSERT INTO traced VALUES (1), (2)
+SELECT count(*) FROM staging
+DO $$ BEGIN RAISE LOG 'text' USING DETAIL = NULL; END $$
 DO $$ BEGIN RAISE 'text' USING DETAIL = NULL; END $$
 DO $$ BEGIN RAISE 'text' USING MESSAGE = 'other'; END $$
 DO $$ BEGIN RAISE division_by_zero USING ERRCODE = 'LC001'; END $$

@@ -35,6 +35,16 @@ SELECT get_fee(-334)::text
 SELECT describe('EUR')
 SELECT describe('EURO')
 SELECT describe(NULL)
+-- A missing row is NULL, also in a NOT NULL domain.
+CREATE TABLE currencies (id int PRIMARY KEY, name code)
+INSERT INTO currencies VALUES (1, 'EUR')
+CREATE FUNCTION find_currency(currency_id int) RETURNS currencies.name%TYPE LANGUAGE sql AS 'SELECT name FROM currencies WHERE id = currency_id'
+CREATE FUNCTION copy_code(currency code) RETURNS code STRICT LANGUAGE plpgsql AS $$ BEGIN RETURN currency; END $$
+CREATE FUNCTION get_null_code() RETURNS code LANGUAGE plpgsql AS $$ BEGIN RETURN NULL; END $$
+SELECT find_currency(1)::text, find_currency(9)::text, describe(find_currency(9))
+SELECT describe(b.name), copy_code(b.name)::text FROM currencies a LEFT JOIN currencies b ON b.id = a.id + 1
+SELECT get_null_code()::text
+SELECT triple(amount - 2) FROM imports WHERE id = 2
 -- PL/pgSQL numbers its output parameters too.
 CREATE FUNCTION pick(OUT chosen int, int, int) LANGUAGE plpgsql AS $$ DECLARE first ALIAS FOR $2; BEGIN chosen := first * 10; chosen := $1 + $3; END $$
 CREATE FUNCTION pick_in_sql(OUT chosen int, int, int) LANGUAGE sql AS 'SELECT $1 * 10 + $2'

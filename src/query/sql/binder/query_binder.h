@@ -226,7 +226,8 @@ class QueryBinder final : public CatalogBinder {
   // If `parameter` has a domain, gives it the modifier of that domain, which it returns.
   std::optional<CatalogObject> use_parameter_type(FunctionParameter& parameter);
   // Adds the constraints of the domain of `parameter`, if any, to `value`, which is still evaluated once.
-  Expression check_domain(FunctionParameter parameter, Expression value);
+  // With `allows_null`, they do not apply to NULL.
+  Expression check_domain(FunctionParameter parameter, Expression value, bool allows_null);
   // These two return nothing, and bind nothing, unless the function is stored.
   [[gnu::noinline]] std::optional<Expression> bind_stored_call(const PgQuery__FuncCall& node);
   [[gnu::noinline]] Expression bind_advisory_lock(const PgQuery__FuncCall& node, size_t function_index);

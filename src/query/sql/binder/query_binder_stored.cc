@@ -9,6 +9,7 @@
 #include "query/sql/binder/stored_expression.h"
 #include "query/sql/catalog/pg_objects.h"
 #include "query/sql/functions/function_registry.h"
+#include "query/sql/functions/operators.h"
 #include "query/sql/functions/repeated_operand.h"
 #include "query/sql/parser/expression_text.h"
 #include "query/sql/routine/function_statements.h"
@@ -199,14 +200,18 @@ std::optional<CatalogObject> QueryBinder::use_parameter_type(FunctionParameter& 
   return type;
 }
 
-Expression QueryBinder::check_domain(FunctionParameter parameter, Expression value) {
+Expression QueryBinder::check_domain(FunctionParameter parameter, Expression value, bool allows_null) {
   const std::optional<CatalogObject> domain = use_parameter_type(parameter);
   if (!domain) return value;
   RepeatedOperand operand([&value] { return std::move(value); });
   operand.set_use_count(2, RepeatedOperand::VolatileEvaluation::kOnce);
-  Expression use = operand.make_use();
+  const Expression use = operand.make_use();
   const bool is_shared = use.kind == ExpressionKind::kLetOperand;
-  Expression checked = make_domain_cast(*domain, std::move(use));
+  Expression checked = make_domain_cast(*domain, use);
+  if (allows_null && checked.kind == ExpressionKind::kCase) {
+    const Type type = checked.type;
+    checked = make_operation(ExpressionKind::kCase, type, {make_null_test(use), use, std::move(checked)});
+  }
   add_bound_size(measure_expression(checked));
   if (is_shared && contains_kind(checked, ExpressionKind::kLet))
     throw_unsupported(fmt::format("this value for the domain {}", domain->name.name.name));
@@ -271,8 +276,12 @@ std::optional<Expression> QueryBinder::bind_stored_call(const PgQuery__FuncCall&
     Expression value = position < arguments.size()
                            ? std::move(arguments[position])
                            : bind_node(ParsedExpression(input->default_text).get_root());
-    values.push_back(check_domain(
-        *input, coercer_.coerce_expression(std::move(value), input->get_type(), CastContext::kAssignment)));
+    // Expressions have only base types. One that already has the domain can be NULL after an outer join.
+    const bool may_have_domain = value.type.id == input->get_type().id &&
+                                 value.kind != ExpressionKind::kNull &&
+                                 (value.kind != ExpressionKind::kSlot || is_in_routine());
+    value = coercer_.coerce_expression(std::move(value), input->get_type(), CastContext::kAssignment);
+    values.push_back(check_domain(*input, std::move(value), may_have_domain));
   }
   const Type type =
       record.results.empty() ? Type{TypeId::kText} : record.results.back().get_type();  // Or void.

@@ -23,6 +23,13 @@ bool can_still_read(const Execution& execution, const Table& table) {
   return false;
 }
 
+void visit_hidden_changes(const Execution& caller, absl::FunctionRef<void(HiddenChanges&)> visit_changes) {
+  for (const Execution* execution = &caller; execution != nullptr; execution = execution->caller) {
+    if (execution->query == nullptr) continue;
+    for (const auto& entry : execution->query->hidden_changes) visit_changes(*entry.second);
+  }
+}
+
 }  // namespace
 
 void HiddenChanges::record_row(Execution& writer, ByteSpan key, std::span<const Value> row,
@@ -34,24 +41,65 @@ void HiddenChanges::record_row(Execution& writer, ByteSpan key, std::span<const 
     std::ranges::transform(row, values.begin(), load_value_bytes);
     rows_.record_row(writer, key, row.data() != nullptr ? std::span(values).first(row.size()) : row);
   }
-  if (movement == RowMovement::kNone || rows_.get_rows().find(key)->second.empty()) return;
-  moved_index_keys_.record_row(writer, key, {});
-  if (movement == RowMovement::kInTable) moved_table_keys_.record_row(writer, key, {});
+  add_change(writer, key, kNoTree);
+  if (movement == RowMovement::kInTable) add_change(writer, key, kAllTrees);
+}
+
+void HiddenChanges::record_index_movement(Execution& writer, ByteSpan key, const Index& index) {
+  add_change(writer, key, index.tree.stamp);
+}
+
+void HiddenChanges::add_change(Execution& writer, ByteSpan key, uint64_t tree_stamp) {
+  const auto [stored_key, previous_row] = *rows_.get_rows().find(key);
+  if (tree_stamp != kNoTree) {
+    if (previous_row.empty()) return;
+    moved_keys_.record_row(writer, key, {});
+    if (tree_stamp == kAllTrees) moved_table_keys_.record_row(writer, key, {});
+  }
+  if (!changes_.insert(Change{stored_key, tree_stamp}).second) return;
+  change_log_.emplace_back(stored_key, tree_stamp);
+  if (change_log_.size() <= max_change_count_) return;
+  ++max_change_count_;
+  memory_.add_external_size(2 * sizeof(Change));
+  memory_.enforce_limits();
+}
+
+void HiddenChanges::truncate_changes(size_t change_count) {
+  for (; change_log_.size() > change_count; change_log_.pop_back()) changes_.erase(change_log_.back());
+}
+
+bool HiddenChanges::has_moved(const RowSource& source, ByteSpan key) const {
+  return changes_.contains(Change{key, kAllTrees}) ||
+         (source.index != nullptr && changes_.contains(Change{key, source.index->tree.stamp}));
 }
 
 bool HiddenChanges::restore_row(Execution& execution, const RowSource& source, ByteSpan key) const {
   const auto previous = rows_.get_rows().find(key);
   if (previous == rows_.get_rows().end()) return true;
-  if (previous->second.empty() || get_moved_keys(source).get_rows().contains(key)) return false;
+  if (previous->second.empty() || has_moved(source, key)) return false;
   load_previous_row(execution, source, previous->second);
   return true;
 }
 
 bool HiddenChanges::visit_moved_rows(Execution& execution, const RowSource& source,
                                      absl::FunctionRef<bool(ByteSpan key)> visit_row) const {
-  return get_moved_keys(source).visit_rows(execution, source, [&](ByteSpan key, ByteSpan /*row*/) {
+  const ChangedRows& candidates = source.index != nullptr ? moved_keys_ : moved_table_keys_;
+  return candidates.visit_rows(execution, source, [&](ByteSpan key, ByteSpan /*row*/) {
+    if (!has_moved(source, key)) return true;
     load_previous_row(execution, source, rows_.get_rows().find(key)->second);
     return visit_row(key);
+  });
+}
+
+HiddenChangesSavepoint::HiddenChangesSavepoint(const Execution& caller) : caller_(caller) {
+  visit_hidden_changes(
+      caller, [this](HiddenChanges& changes) { change_counts_[&changes] = changes.get_change_count(); });
+}
+
+void HiddenChangesSavepoint::roll_back_changes() const {
+  visit_hidden_changes(caller_, [this](HiddenChanges& changes) {
+    const auto found = change_counts_.find(&changes);
+    changes.truncate_changes(found == change_counts_.end() ? 0 : found->second);
   });
 }
 

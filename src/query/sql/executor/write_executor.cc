@@ -184,11 +184,8 @@ class RowWriter {
     if (!update.indexes.empty()) encode_changed_entries(update, old_key);
     const bool keeps_key = !update.assigns_key || buffers_.new_key == key;
     if (changes_ != nullptr || !hidden_changes_.empty()) {
-      const bool keeps_entries = update.indexes.empty() || buffers_.old_entries == buffers_.new_entries;
-      record_previous_row(key, row_,
-                          !keeps_key      ? RowMovement::kInTable
-                          : keeps_entries ? RowMovement::kNone
-                                          : RowMovement::kInIndex);
+      record_previous_row(key, row_, keeps_key ? RowMovement::kNone : RowMovement::kInTable);
+      if (keeps_key) record_index_movements(update, key);
       if (!keeps_key) record_previous_row(buffers_.new_key, nullptr, RowMovement::kNone);
     }
     annotate_old_row(!keeps_key);
@@ -248,6 +245,17 @@ class RowWriter {
     const std::span values(row, row != nullptr ? table_.columns.size() : 0);
     if (changes_ != nullptr) changes_->record_row(execution_, key, values);
     for (HiddenChanges* changes : hidden_changes_) changes->record_row(execution_, key, values, movement);
+  }
+
+  // Follows encode_changed_entries and record_previous_row.
+  void record_index_movements(const RowUpdate& update, ByteSpan key) {
+    ByteSpan old_entries = buffers_.old_entries;
+    ByteSpan new_entries = buffers_.new_entries;
+    for (const Index* index : update.indexes) {
+      const IndexEntry old_entry = take_index_entry(old_entries);
+      if (old_entry.key == take_index_entry(new_entries).key) continue;
+      for (HiddenChanges* changes : hidden_changes_) changes->record_index_movement(execution_, key, *index);
+    }
   }
 
   // PostgreSQL locks the row before it decides, in the mode that the assigned columns could need.

@@ -528,8 +528,23 @@ class PlpgsqlParser {
     }
     if (!repeated_option.empty())
       return make_error(sqlstate::kSyntaxError, "RAISE option already specified: " + repeated_option);
+    if (step.is_hidden) return make_hidden_steps(values, step.options);
     if (!values.empty()) step.sql = make_expression(fmt::to_string(fmt::join(values, ", ")));
     return step;
+  }
+
+  // One step per value of RAISE DEBUG or LOG, so that an unsupported one does not suppress the others.
+  // The last `values` are those of `options`.
+  RoutineStep make_hidden_steps(const std::vector<std::string>& values,
+                                const std::vector<std::string>& options) {
+    RoutineStep block{.depth = SIZE_MAX};
+    const size_t argument_count = values.size() - options.size();
+    for (size_t index = 0; index < values.size(); ++index) {
+      RoutineStep step{.kind = StepKind::kRaise, .sql = make_expression(values[index]), .is_hidden = true};
+      if (index >= argument_count) step.options = {options[index - argument_count]};
+      block.steps.push_back(std::move(step));
+    }
+    return block;
   }
 
   RoutineStep parse_assertion() {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "query/sql/executor/deferred_check.h"
+#include "query/sql/executor/hidden_changes.h"
 #include "query/sql/executor/query_state.h"
 #include "query/sql/table/partition_bounds.h"
 #include "query/sql/types/array.h"
@@ -14,17 +15,12 @@ namespace {
 
 class VisitingSink final : public RowSink {
  public:
-  VisitingSink(const Plan& plan, RoutineFrame::RowVisitor visit_row) : plan_(plan), visit_row_(visit_row) {}
+  explicit VisitingSink(RoutineFrame::RowVisitor visit_row) : visit_row_(visit_row) {}
 
-  void write_row(std::span<const Value> values) override {
-    is_visiting_ = is_visiting_ && visit_row_(values);
-    needs_rows = is_visiting_ || has_own_write(plan_);
-  }
+  void write_row(std::span<const Value> values) override { needs_rows = needs_rows && visit_row_(values); }
 
  private:
-  const Plan& plan_;
   RoutineFrame::RowVisitor visit_row_;
-  bool is_visiting_ = true;
 };
 
 const Plan& get_root_plan(const Execution& execution) {
@@ -219,10 +215,13 @@ void RoutineFrame::run_atomically(absl::FunctionRef<void()> function) {
     if (block.subtransaction != nullptr) run = &block.subtransaction->get_base();
     if (checks != nullptr && checks->size() > kept_check_count) checks->resize(kept_check_count);
   };
+  const HiddenChangesSavepoint savepoint(caller_);
+  absl::Cleanup roll_back_changes = [&] { savepoint.roll_back_changes(); };
   atomic_block_ = &block;
   function();
   if (block.subtransaction != nullptr) block.subtransaction->commit_changes();
   kept_check_count = SIZE_MAX;
+  std::move(roll_back_changes).Cancel();
 }
 
 void RoutineFrame::start_subtransactions(AtomicBlock* block) {
@@ -378,7 +377,7 @@ uint64_t RoutineFrame::run_sql(const PreparedSql& prepared, RowVisitor visit_row
       ++execution->query->nested_write_count;
   }
   caller_.is_calling_stable_function = !function_.record.is_volatile;
-  VisitingSink sink(*prepared.plan, visit_row);
+  VisitingSink sink(visit_row);
   return caller_.query->get_nested_executor().execute_nested_plan(
       caller_, function_.record.definer_id.value_or(caller_.role_id), *prepared.plan, prepared.parameters,
       *run, context, sink);

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "query/sql/executor/query_state.h"
 #include "query/sql/routine/routine_frame.h"
@@ -328,13 +329,14 @@ class RoutineRunner {
                                  get_type_name(type.id), get_type_name(types[index].id), index + 1));
     }
     const uint64_t row_count = frame_.run_sql(prepared, [&](std::span<const Value> values) {
-      has_written_row_ = true;
+      if (std::exchange(has_written_row_, true) && !function_.record.returns_set) return true;
       // The values may belong to the buffers of the query, which its end releases.
       const RoutineFrame::Row row = RoutineFrame::make_row(*prepared.plan, values);
       std::vector<Value> copies;
       std::ranges::transform(row, std::back_inserter(copies), &RoutineField::value);
       write_row_(copies);
-      return function_.record.returns_set;
+      // Unlike INTO, an SQL function completes a query whose WITH writes.
+      return function_.record.returns_set || has_own_write(*prepared.plan);
     });
     set_row_count(row_count);
     set_found(row_count > 0);
@@ -345,7 +347,17 @@ class RoutineRunner {
                                  : format_value(field.type.id, field.value, frame_.context.time_zone);
   }
 
+  // Whether `sql` uses an unsupported construct or an unknown function, which PostgreSQL may have.
+  bool is_unsupported(const RoutineSql& sql) {
+    std::optional<SqlError> error = capture_error([&] { std::ignore = frame_.prepare_sql(sql); });
+    if (!error) return false;
+    if (error->code == sqlstate::kFeatureNotSupported || error->code == sqlstate::kUndefinedFunction)
+      return true;
+    throw std::move(*error);
+  }
+
   void raise_message(const RoutineStep& step) {
+    if (step.is_hidden && is_unsupported(*step.sql)) return;
     const RoutineFrame::Row row = step.sql ? frame_.evaluate_sql(*step.sql) : RoutineFrame::Row();
     std::span<const RoutineField> values = row;
     const auto take_text = [&] {
