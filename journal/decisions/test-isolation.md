@@ -45,6 +45,9 @@ The first suppression named the worker threads, and so also hid a race that was 
 The same false report, for the client's static regular expressions, failed the `thread` stage once. Its suppressions named the functions that call the library, which that stack omitted.
 Another now names the expressions' code. A program with two clients got 8 reports without it and none with it, and its injected race was still reported.
 
+The `thread-process` stage once failed with two more such reports from a launcher's server: OpenSSL's cached key identifiers, and a static set of the library. The second stack has no named frame.
+`called_from_lib` would also hide the library's mutexes, and so cause other false reports. That stage therefore suppresses the threads of that server, and the `thread` stage still checks its handlers.
+
 Three tests failed in one run with a load average of up to 400, in which the host took up to 47% of the CPU time.
 
 | Test | Cause |

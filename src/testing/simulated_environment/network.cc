@@ -13,6 +13,7 @@ namespace {
 constexpr int kClient = 0;
 constexpr int kServer = 1;
 constexpr size_t kSocketBufferSize = 128 * kKibibyte;
+constexpr size_t kPartialReadSize = 64 * kKibibyte;
 
 }  // namespace
 
@@ -23,6 +24,9 @@ struct Network::Packet {
   Bytes header;
   SharedBytes payload;
   Duration arrival_time{};
+  // Behind a bottleneck, when the next kPartialReadSize bytes arrive, and how long they take.
+  Duration next_read_time = Duration::max();
+  Duration read_interval{};
 
   [[nodiscard]] size_t get_size() const { return header.size() + payload.size(); }
   [[nodiscard]] Message get_message() const { return {type, request_id, header, payload}; }
@@ -39,6 +43,7 @@ struct Network::Endpoint {
   size_t undelivered_size = 0;
   bool is_delivery_pending = false;
   Duration stall_end_time{};
+  uint64_t read_count = 0;  // Of parts of messages.
 };
 
 struct Network::Stream {
@@ -82,6 +87,19 @@ class Network::SimulatedConnection final : public Connection {
 
   [[nodiscard]] size_t get_queued_size() const override {
     return endpoint_.undelivered_size - std::min(endpoint_.undelivered_size, kSocketBufferSize);
+  }
+
+  [[nodiscard]] uint64_t get_read_count() const override {
+    Endpoint& sender = stream_->endpoints[1 - side_];
+    const Duration now = network_.scheduler_.get_time();
+    if (sender.packets_in_flight.empty() || now < sender.stall_end_time || sender.link->cut_count != 0 ||
+        sender.link->cut_services.contains(stream_->address.service))
+      return endpoint_.read_count;
+    if (Packet& packet = sender.packets_in_flight.front(); packet.next_read_time <= now) {
+      packet.next_read_time = now + packet.read_interval;
+      ++endpoint_.read_count;
+    }
+    return endpoint_.read_count;
   }
 
  private:
@@ -212,8 +230,12 @@ void Network::transmit_packet(const StreamPointer& stream, int side, Packet pack
   Endpoint& sender = stream->endpoints[side];
   Duration delay = sender.link->delay + sender.link->extra_delay;
   if (Bottleneck* bottleneck = sender.link->bottleneck.get()) {
-    bottleneck->idle_time = std::max(bottleneck->idle_time, scheduler_.get_time()) +
-                            Duration(packet.get_size() * std::nano::den / bottleneck->bandwidth);
+    const Duration start_time = std::max(bottleneck->idle_time, scheduler_.get_time());
+    bottleneck->idle_time = start_time + Duration(packet.get_size() * std::nano::den / bottleneck->bandwidth);
+    if (packet.get_size() > kPartialReadSize) {
+      packet.read_interval = Duration(kPartialReadSize * std::nano::den / bottleneck->bandwidth);
+      packet.next_read_time = start_time + delay + packet.read_interval;
+    }
     delay += bottleneck->idle_time - scheduler_.get_time();
   }
   packet.arrival_time =
