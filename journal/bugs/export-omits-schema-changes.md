@@ -23,3 +23,6 @@ The [earlier fix](export-omits-catalog-objects.md) chose statement texts because
 
 **Tests.** `test_export_applied_to_the_cut_state_gives_the_state_of_the_old_primary` compares `pg_dump` of the old primary with that of the promoted site after a replay of 20 lost statements.
 `test_seed_exports_the_rows_of_commits_whose_redo_is_recycled` and `test_dump_describes_changes_of_a_definition` cover the other two.
+
+**A gap of this fix.** A model's test found that `objects` printed the value at which a sequence began as its `last_value`, so a replay from it would repeat keys. The changed row does not hold the position. The fields are now
+`initial_value` and `initial_value_used`, and only `FILE.rows` has `last_value`. The test is `ChangeOfASequenceDoesNotReportItsInitialValueAsItsPosition`.

@@ -38,8 +38,8 @@ Json describe_sequence(const sql::SequenceDefinition& sequence) {
           {"maximum", std::to_string(sequence.maximum)},
           {"cache", std::to_string(sequence.cache_size)},
           {"cycle", sequence.is_cyclic},
-          {"last_value", std::to_string(sequence.initial_value)},
-          {"is_called", sequence.is_initial_value_used}};
+          {"initial_value", std::to_string(sequence.initial_value)},
+          {"initial_value_used", sequence.is_initial_value_used}};
 }
 
 Json describe_domain(const sql::DomainDefinition& domain) {
@@ -211,9 +211,10 @@ std::vector<CatalogRowChange> merge_changes(const std::vector<CatalogRowChange>&
 // The definition has only the value at which the sequence began.
 void add_sequence_state(TreeStore& store, ByteSpan value, Json& definition) {
   const auto object = sql::decode_record<sql::CatalogObject>(value);
-  const auto state =
-      sql::find_sequence_state(store, sql::decode_record<sql::SequenceDefinition>(object.definition).id);
-  if (state) definition.update({{"last_value", std::to_string(state->value)}, {"is_called", state->is_used}});
+  const auto sequence = sql::decode_record<sql::SequenceDefinition>(object.definition);
+  const auto state = sql::find_sequence_state(store, sequence.id);
+  definition["last_value"] = std::to_string(state ? state->value : sequence.initial_value);
+  definition["is_called"] = state ? state->is_used : sequence.is_initial_value_used;
 }
 
 }  // namespace
