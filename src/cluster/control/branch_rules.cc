@@ -15,6 +15,29 @@ void assign_site_slots(BranchRecord& branch, const std::vector<SiteTopology>& si
   std::sort(branch.site_slots.begin() + assigned_count, branch.site_slots.end());
 }
 
+// Whether forced promotion n of `record` has begun generation n, with the slot that its site has now. Each
+// one through the store takes a higher generation, so this holds if the last generation equals their count.
+bool has_consecutive_generations(const ClusterRecord& record) {
+  const BranchRecord& branch = record.branch;
+  uint32_t forced_count = 0;
+  for (const EpochRecord& epoch : record.history) {
+    const Promotion& promotion = epoch.promotion;
+    if (!promotion.sites_off.empty() || promotion.abandons_epochs ||
+        std::ranges::count(branch.site_slots, promotion.target) == 0) {
+      return false;
+    }
+    if (promotion.is_lossless) continue;
+    if (!promotion.is_failover()) return false;
+    ++forced_count;
+  }
+  return record.get_first_epoch() == Epoch{1} && branch.generation == forced_count &&
+         branch.path < HistoryBranch::kSlotMask;
+}
+
+uint64_t get_site_slot(const BranchRecord& branch, const std::string& site) {
+  return std::ranges::find(branch.site_slots, site) - branch.site_slots.begin() + 1;
+}
+
 }  // namespace
 
 HistoryBranch get_history_branch(const ClusterRecord& record) {
@@ -32,12 +55,25 @@ BranchRecord get_restored_branch(const ClusterRecord& original, Scn scn) {
   };
   const bool may_follow_loss =
       original.get_first_epoch() > Epoch{1} || std::ranges::any_of(original.history, may_precede_scn);
-  return may_follow_loss ? original.branch : BranchRecord{};
+  if (!may_follow_loss) return {};
+  // The record has only its newest branch, which repeats no value of an earlier one.
+  BranchRecord branch = original.branch;
+  if (!has_consecutive_generations(original)) return branch;
+  uint32_t generation = 0;
+  for (const EpochRecord& epoch : original.history) {
+    if (!epoch.promotion.is_lossless) ++generation;
+    if (!may_precede_scn(epoch)) continue;
+    if (generation == original.branch.generation) return original.branch;
+    branch.generation = generation;
+    branch.path = get_site_slot(branch, epoch.promotion.target);
+  }
+  branch.child_generation = branch.last_generation = branch.generation + 1;
+  return branch;
 }
 
 void begin_branch(BranchRecord& branch, const std::vector<SiteTopology>& sites, const std::string& site) {
   assign_site_slots(branch, sites);
-  const uint64_t slot = std::ranges::find(branch.site_slots, site) - branch.site_slots.begin() + 1;
+  const uint64_t slot = get_site_slot(branch, site);
   if (branch.child_generation != 0) {
     branch.generation = std::exchange(branch.child_generation, 0);
     branch.path = 0;

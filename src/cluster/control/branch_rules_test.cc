@@ -91,5 +91,27 @@ TEST(BranchRulesTest, RestoreKeepsTheBranchOfAForcedPromotionThatPrecedesItsTarg
   EXPECT_EQ(get_restored_branch(original, {100}), BranchRecord{});
 }
 
+TEST(BranchRulesTest, RestoreTakesTheBranchOfItsTargetOnlyIfTheHistoryDeterminesIt) {
+  const std::vector<SiteTopology> sites{{"a"}, {"b"}};
+  ClusterRecord original;
+  original.history = {{{.target = "a", .is_lossless = true}}};
+  const auto force_promotion = [&](const std::string& site, Scn complete_scn) {
+    original.history.push_back({{.target = site, .reason = PromotionReason::kManualFailover}, complete_scn});
+    original.configuration.epoch = {original.history.size()};
+    begin_branch(original.branch, sites, site);
+    update_branch(original.branch, sites, true);
+    return original.branch;
+  };
+  const BranchRecord first_branch = force_promotion("b", {100});
+  const BranchRecord second_branch = force_promotion("a", {200});
+  EXPECT_EQ(get_restored_branch(original, {200}), first_branch);
+  EXPECT_EQ(get_restored_branch(original, {201}), second_branch);
+
+  // The history does not show which promotion has skipped a generation.
+  original.branch.child_generation = ++original.branch.last_generation;
+  const BranchRecord third_branch = force_promotion("b", {300});
+  EXPECT_EQ(get_restored_branch(original, {200}), third_branch);
+}
+
 }  // namespace
 }  // namespace redoguard

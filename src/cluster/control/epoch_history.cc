@@ -134,6 +134,16 @@ bool has_superseded_fork(const ClusterRecord& record, const ClusterConfiguration
   });
 }
 
+// Whether the store may have been founded anew from the outdated record of a surviving site: at least one
+// site has lost its disk, and another one has too or is unreachable.
+bool may_have_lost_store(const std::vector<SiteTopology>& sites, const SiteStatuses& statuses) {
+  const auto empty_count =
+      std::ranges::count_if(statuses, [](const auto& entry) { return entry.second.is_empty(); });
+  const auto unreachable_count =
+      std::ranges::count_if(sites, [&](const SiteTopology& site) { return !statuses.contains(site.name); });
+  return empty_count > 0 && empty_count + unreachable_count > 1;
+}
+
 }  // namespace
 
 Epoch find_last_common_epoch(const ClusterRecord& record, const SiteStatus& status) {
@@ -198,7 +208,10 @@ ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTop
     configuration.restart_protected_scn.reset();
   if (!record.is_restart_pending()) configuration.is_degraded = false;
   configuration.version = select_start_scn(record, sites, target);
-  if (!promotion.is_lossless) begin_branch(next.branch, sites, promotion.target);
+  if (!promotion.is_lossless) {
+    begin_branch(next.branch, sites, promotion.target);
+    if (may_have_lost_store(sites, statuses)) next.branch.last_generation = kUnknownGeneration;
+  }
   // A site that has lost its disk may have been promoted without the store, and must not get that branch
   // again.
   if (std::ranges::any_of(statuses, [](const auto& entry) { return entry.second.is_empty(); }))

@@ -385,6 +385,18 @@ TEST_F(RoleRulesTest, SiteThatLostItsDiskDoesNotRepeatTheBranchOfAnUnnoticedProm
   EXPECT_GT(record_.branch.generation, unnoticed.generation);
 }
 
+TEST_F(RoleRulesTest, ForcedPromotionAfterTheLossOfTwoSitesDistrustsTheGenerationsOfTheStore) {
+  record_.promotion = Promotion{.id = 99, .target = "c", .reason = PromotionReason::kManualFailover};
+  statuses_["a"].control = {};
+  EXPECT_NE(begin_epoch(record_, sites_, statuses_).branch.last_generation, kUnknownGeneration);
+  statuses_["b"].control = {};
+  EXPECT_EQ(begin_epoch(record_, sites_, statuses_).branch.last_generation, kUnknownGeneration);
+  statuses_.erase("b");
+  EXPECT_EQ(begin_epoch(record_, sites_, statuses_).branch.last_generation, kUnknownGeneration);
+  statuses_.erase("a");
+  EXPECT_NE(begin_epoch(record_, sites_, statuses_).branch.last_generation, kUnknownGeneration);
+}
+
 TEST_F(RoleRulesTest, ForeignDatabaseIsRefused) {
   statuses_["c"].storage.view.record.configuration.database_id = {8};
   statuses_["c"].control.epoch_ids = {55};
