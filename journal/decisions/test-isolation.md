@@ -46,7 +46,8 @@ The same false report, for the client's static regular expressions, failed the `
 Another now names the expressions' code. A program with two clients got 8 reports without it and none with it, and its injected race was still reported.
 
 The `thread-process` stage once failed with two more such reports from a launcher's server: OpenSSL's cached key identifiers, and a static set of the library. The second stack has no named frame.
-`called_from_lib` would also hide the library's mutexes, and so cause other false reports. That stage therefore suppresses the threads of that server, and the `thread` stage still checks its handlers.
+`called_from_lib` would also hide the library's mutexes, and so cause other false reports. A suppression for the file that creates the threads had no effect, because only the stacks of the accesses are matched.
+That stage therefore suppresses the workers of that server, and the `thread` stage still checks its handlers. A small server with six simultaneous first requests gave that report in 18 of 20 runs without this, and in none with it.
 
 Three tests failed in one run with a load average of up to 400, in which the host took up to 47% of the CPU time.
 
