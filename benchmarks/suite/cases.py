@@ -15,7 +15,7 @@ from suite.ledger import measure_ledger_function
 from suite.maintenance import MAINTENANCE_CASES
 from suite.mixed_work import MixedWork
 from suite.model import Case
-from suite.payments import measure_bursts, measure_payments
+from suite.payments import measure_bursts, measure_payments, measure_wide_accounts
 from suite.resources import TakeoverAtSize, measure_idle_redo, measure_memory, measure_sustained_load
 from suite.sweep import SWEEPS
 from suite.tpcb import measure_tpcb
@@ -158,6 +158,7 @@ CASES: dict[str, Case] = {
         f"{key}-keys": make_workload_case(f"--key {key}")
         for key in ("uuid", "text", "composite", "increasing")
     },
+    "wide-accounts": Case(measure_wide_accounts, "--key uuid", duration=20, can_share_cluster=False),
     "five-rows": make_workload_case("--participants 300"),
     "overdrafts": make_workload_case("--overdraft-share 0.01", can_share_cluster=False),
     "hot-account": make_workload_case("--accounts 300 --distribution uniform --hot-account-share 0.45"),

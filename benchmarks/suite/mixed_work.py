@@ -7,9 +7,7 @@ from typing import Callable
 from suite import documents
 from suite.concurrent_work import repeat_scan
 from suite.model import Report, Run
-from suite.payments import (
-    ACCOUNT_KEY_COLUMN, PaymentLoad, add_load_figures, format_milliseconds, load_tables, start_load,
-)
+from suite.payments import PaymentLoad, add_load_figures, format_milliseconds, recreate_accounts, start_load
 from suite.pgbench import ScriptLoad, run_script
 
 # Runs beside the load. Returns its figures, and whether its results were correct.
@@ -72,16 +70,6 @@ def prepare_reconciliation(site: str, run: Run) -> Activity:
     return run_scans
 
 
-def add_balance_check(run: Run) -> None:
-    """Creates the accounts again with a CHECK that no payment violates."""
-    with run.system.connect() as connection:
-        connection.execute(
-            "DROP TABLE accounts; CREATE TABLE accounts "
-            f"({ACCOUNT_KEY_COLUMN}, balance bigint NOT NULL CHECK (balance > {-10**15}))"
-        )
-    load_tables(run.system.get_endpoints("a"), run.system.environment, run.bench_options)
-
-
 @dataclass(frozen=True)
 class MixedWork:
     preparations: tuple[Callable[[Run], Activity], ...]
@@ -89,7 +77,7 @@ class MixedWork:
 
     def __call__(self, run: Run) -> Report:
         if self.has_balance_check:
-            add_balance_check(run)
+            recreate_accounts(run, f"balance bigint NOT NULL CHECK (balance > {-10**15})")
         activities = [prepare_activity(run) for prepare_activity in self.preparations]
         with start_load(run) as load, ThreadPoolExecutor(len(activities)) as executor:
             results = list(executor.map(lambda run_activity: run_activity(load), activities))

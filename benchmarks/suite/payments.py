@@ -21,6 +21,7 @@ INTERVALS_PER_SECOND = 10
 
 # bench uses an existing table only if its primary key has this name.
 ACCOUNT_KEY_COLUMN = "account_id bigint CONSTRAINT accounts_redoguard_bench_key PRIMARY KEY"
+ACCOUNT_HOLDER = "Example Trading Company, 12 Harbour Road, GB29NWBK60161331926819"
 
 
 def make_bench_command(endpoints: Iterable[Endpoint], options: str) -> list[str]:
@@ -36,6 +37,13 @@ def load_tables(endpoints: Iterable[Endpoint], environment: Mapping[str, str], o
     result = subprocess.run(command, env=get_clean_environment() | dict(environment), capture_output=True)
     if result.returncode != 0:
         raise RuntimeError(f"loading the tables failed: {result.stderr[-300:].decode()}")
+
+
+def recreate_accounts(run: Run, columns: str) -> None:
+    """Loads the accounts again into a table that has `columns` after the key."""
+    with run.system.connect() as connection:
+        connection.execute(f"DROP TABLE accounts; CREATE TABLE accounts ({ACCOUNT_KEY_COLUMN}, {columns})")
+    load_tables(run.system.get_endpoints("a"), run.system.environment, run.bench_options)
 
 
 class PaymentLoad:
@@ -185,6 +193,14 @@ def measure_payments(run: Run) -> Report:
         report = load.wait_for_report()
     add_load_figures(report)
     return report
+
+
+def measure_wide_accounts(run: Run) -> Report:
+    """Disables the table rotation, also that of measure_headline.py."""
+    run = dataclasses.replace(run, bench_options=f"{run.bench_options} --rotate-tables 0s")
+    recreate_accounts(run, f"balance bigint NOT NULL, holder text NOT NULL DEFAULT '{ACCOUNT_HOLDER}'")
+    run.system.wait_until_idle()
+    return measure_payments(run)
 
 
 def measure_bursts(run: Run) -> Report:

@@ -25,7 +25,7 @@ Result<uint64_t> load_accounts(PrimarySession& session, AccountRange range) {
     rows.append(fmt::format_int(account_id).c_str()).append("\t0\n");
   }
   // A duplicate key means that an attempt with an unknown outcome committed.
-  if (auto copied = session.execute("COPY accounts FROM STDIN", rows);
+  if (auto copied = session.execute("COPY accounts (account_id, balance) FROM STDIN", rows);
       !copied && copied.error().code != ErrorCode::kConflict) {
     return tl::unexpected(copied.error());
   }

@@ -11,10 +11,11 @@ namespace {
 // does not pass to a table that an application creates under the same name.
 std::string format_key_name(const TableDefinition& table) { return table.name + "_redoguard_bench_key"; }
 
+// Further columns may follow those of `table`; they get their defaults.
 bool has_columns(const PGresult* result, const TableDefinition& table) {
   const std::vector<std::string> columns = absl::StrSplit(table.columns, ", ");
-  if (PQnfields(result) != std::ssize(columns)) return false;
-  for (int index = 0; index < PQnfields(result); ++index) {
+  if (PQnfields(result) < std::ssize(columns)) return false;
+  for (int index = 0; index < std::ssize(columns); ++index) {
     if (!columns[index].starts_with(fmt::format("{} ", PQfname(result, index)))) return false;
   }
   return true;
