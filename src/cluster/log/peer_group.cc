@@ -5,6 +5,8 @@ namespace redoguard {
 void PeerGroup::reset_states() {
   own_state_.is_ready = false;
   peers_ = {};
+  // The executor of a delegated probe may have left.
+  request_answers(last_probe_number_);
 }
 
 void PeerGroup::process_state(const PeerState& state) {
@@ -14,6 +16,25 @@ void PeerGroup::process_state(const PeerState& state) {
   peer.is_state_due = peer.is_state_due || is_first_state || state.announced_scn > peer.sent_clock ||
                       state.probe_number > peer.state.probe_number;
   peer.state = state;
+}
+
+void PeerGroup::request_answers(uint64_t probe_number) {
+  if (probe_number > own_state_.probe_number) own_state_.probe_number = last_probe_number_;
+}
+
+void PeerGroup::delegate_probe(uint64_t probe_number, InstanceId executor) {
+  Peer& peer = peers_[get_own_stream(executor)];
+  if (probe_number <= std::max(peer.delegated_probe_number, own_state_.probe_number)) return;
+  peer.delegated_probe_number = last_probe_number_;
+  peer.is_state_due = true;
+}
+
+void PeerGroup::adopt_delegated_probes() {
+  for (Peer& peer : peers_) {
+    if (peer.adopted_probe_number == peer.state.delegated_probe_number) continue;
+    peer.adopted_probe_number = peer.state.delegated_probe_number;
+    request_answers(create_probe());
+  }
 }
 
 void PeerGroup::send_pending_states() {
@@ -36,6 +57,8 @@ void PeerGroup::send_state(InstanceId instance) {
   peer.sent_probe_number = own_state_.probe_number;
   peer.is_state_due = false;
   own_state_.answered_probe_number = peer.state.probe_number;
+  own_state_.delegated_probe_number = peer.delegated_probe_number;
+  own_state_.adopted_probe_number = peer.adopted_probe_number;
   links_.send_message(instance, own_state_);
 }
 
@@ -92,6 +115,11 @@ uint64_t PeerGroup::get_answered_probe_number() const {
   for (const InstanceId instance : links_.get_peers())
     probe_number = std::min(probe_number, get_state(instance).answered_probe_number);
   return probe_number;
+}
+
+std::optional<uint64_t> PeerGroup::find_executor_probe(uint64_t probe_number, InstanceId executor) const {
+  const PeerState& state = peers_[get_own_stream(executor)].state;
+  return probe_number <= state.adopted_probe_number ? std::optional(state.probe_number) : std::nullopt;
 }
 
 PeerGroup::InstanceList PeerGroup::list_available_instances() const {

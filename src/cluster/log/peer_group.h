@@ -22,8 +22,15 @@ class PeerGroup {
 
   // Asks the peers, with the next state, to confirm that their clocks have reached `scn`.
   void announce_scn(Scn scn) { own_state_.announced_scn = std::max(own_state_.announced_scn, scn); }
-  // Asks the peers, with the next state, to confirm that they still run. Returns the number of that probe.
-  [[nodiscard]] uint64_t start_probe() { return ++own_state_.probe_number; }
+  // Returns the number of a new probe, which asks the peers to confirm that they still run. One of the next
+  // two functions sends it.
+  [[nodiscard]] uint64_t create_probe() { return ++last_probe_number_; }
+  // The next states ask all peers to answer the probe.
+  void request_answers(uint64_t probe_number);
+  // The next state asks `executor` to cover the probe with one of its own, which serves all origins.
+  void delegate_probe(uint64_t probe_number, InstanceId executor);
+  // Starts one probe that covers all those that peers have delegated so far.
+  void adopt_delegated_probes();
   // Sends the own state to the peers that lack the announced SCN or a probe, or wait for a confirmation.
   void send_pending_states();
   void broadcast_state();
@@ -38,6 +45,8 @@ class PeerGroup {
   [[nodiscard]] Scn get_confirmed_scn() const;
   // Every member has answered the probes up to this one.
   [[nodiscard]] uint64_t get_answered_probe_number() const;
+  // The probe of `executor` that covers the own one with `probe_number`, if it has started one.
+  [[nodiscard]] std::optional<uint64_t> find_executor_probe(uint64_t probe_number, InstanceId executor) const;
   // The members that can run the programs of others, in ascending order. The first is the coordinator,
   // because the applier starts on the last.
   [[nodiscard]] InstanceList list_available_instances() const;
@@ -53,6 +62,8 @@ class PeerGroup {
     Scn sent_clock;
     Scn sent_announced_scn;
     uint64_t sent_probe_number = 0;
+    uint64_t delegated_probe_number = 0;  // These two as in the next state for this peer.
+    uint64_t adopted_probe_number = 0;
     bool is_state_due = false;
   };
 
@@ -64,6 +75,7 @@ class PeerGroup {
   const ScnClock& clock_;
   std::array<Peer, kMaxStreamCount> peers_;
   PeerState own_state_;
+  uint64_t last_probe_number_ = 0;
   Duration min_standby_delay_{};  // In the period that ends at delay_period_end_.
   TimePoint delay_period_end_;
   InstanceList late_instances_;

@@ -282,6 +282,80 @@ TEST(CommitPathTest, PaymentOfADeadOriginDoesNotCommitAfterACachedLookupHasMisse
                  {.adjust_settings = use_forwarding});
 }
 
+// The payment of the dead origin reaches the executor 20 ms after its repetition, and the new view after 80
+// ms.
+TEST(CommitPathTest, PaymentOfADeadOriginDoesNotRunAfterItsForwardedRepetition) {
+  check_scenario(
+      [](Scenario& scenario) {
+        ConflictingPayments payments(scenario);
+        scenario.environment.set_thread_stalls(0, 1ms);
+        scenario.run_for(100ms);
+        Network& network = scenario.environment.get_network();
+        network.get_link(kOrigin, kExecutor).extra_delay = 60ms;
+        payments.submit_payment(kOrigin);
+        const Program program = scenario.history.attempts.back().program;
+        scenario.run_for(100ms);
+        for (const Host& host : {kExecutor, kOtherOrigin}) network.get_link({"a"}, host).extra_delay = 80ms;
+        scenario.cluster.stop_host(kOrigin);
+        const size_t repetition_index = scenario.history.attempts.size();
+        scenario.workload.submit_program(kOtherOrigin, program, [](const CommitAttempt&) {});
+        scenario.run_for(200ms);
+        for (const Host& host : {kExecutor, kOtherOrigin}) network.get_link({"a"}, host).extra_delay = {};
+        network.get_link(kOrigin, kExecutor).extra_delay = {};
+        scenario.run_for(failure_timing::kMaxRecoveryTime);
+        // It finds the key of the first attempt.
+        EXPECT_EQ(scenario.history.attempts[repetition_index].outcome, CommitOutcome::kRolledBack);
+        scenario.cluster.start_host(kOrigin);
+      },
+      {.adjust_settings = use_forwarding});
+}
+
+TEST(CommitPathTest, OriginsOfForwardedPaymentsDoNotProbeEachOther) {
+  check_scenario(
+      [](Scenario& scenario) {
+        ConflictingPayments payments(scenario);
+        scenario.environment.set_thread_stalls(0, 1ms);
+        scenario.run_for(100ms);
+        const auto probe_numbers = std::make_shared<std::set<uint64_t>>();
+        scenario.environment.get_network().add_observer(
+            [=](const Host& source, const Host& destination, const Message& message) {
+              if (message.type == PeerState::kType && source == kOrigin && destination == kOtherOrigin)
+                probe_numbers->insert(decode_value<PeerState>(message.header).value().probe_number);
+            });
+        const size_t first_index = payments.submit_payments(500ms, 5ms);
+        scenario.run_for(200ms);
+        payments.expect_commits(first_index, kOrigin, 200ms);
+        // Of 100 payments. The collector's reads probe too.
+        EXPECT_LT(probe_numbers->size(), 20);
+      },
+      {.adjust_settings = use_forwarding});
+}
+
+// The pause ends before the member counts as silent.
+TEST(CommitPathTest, ExecutorReturnsAPaymentWhileAMemberDoesNotAnswerItsProbe) {
+  check_scenario(
+      [](Scenario& scenario) {
+        ConflictingPayments payments(scenario);
+        scenario.environment.set_thread_stalls(0, 1ms);
+        scenario.run_for(100ms);
+        const auto is_returned = std::make_shared<bool>();
+        scenario.environment.get_network().add_observer(
+            [=](const Host&, const Host& destination, const Message& message) {
+              if (message.type != ForwardedResults::kType || destination != kOrigin) return;
+              const ForwardedResults results = decode_value<ForwardedResults>(message.header).value();
+              *is_returned |= results.headers.front().disposition == Disposition::kReturned;
+            });
+        scenario.get_loop(kOtherOrigin, "log").stall_thread(200ms);
+        const size_t first_index = scenario.history.attempts.size();
+        payments.submit_payment(kOrigin);
+        scenario.run_for(150ms);
+        EXPECT_TRUE(*is_returned);
+        scenario.run_for(250ms);
+        payments.expect_commits(first_index, kOrigin, 400ms);
+      },
+      {.adjust_settings = use_forwarding});
+}
+
 // The reader's commit point lags behind that of the applier's instance.
 TEST(CommitPathTest, CachedLookupDoesNotMissAPaymentThatAnotherInstanceHasShown) {
   check_scenario(
