@@ -22,6 +22,7 @@ class LogStream {
   // acknowledging commits. So the next frames get `leased_time`, or the time of their predecessor if that is
   // 0.
   void set_leased_time(WallTime leased_time) { leased_time_ = leased_time; }
+  void set_report_delay(Duration max_delay) { appender_.set_report_delay(max_delay); }
   // `frame` has room for the header, and then the records. Returns the offset of the values.
   // `has_request_values` means that programs will refer to some of `value_blocks`.
   RedoOffset append_frame(Bytes frame, Scn last_scn, std::span<const ByteSpan> value_blocks,

@@ -346,6 +346,7 @@ void PrimaryLog::process_tick() {
   if (context_.is_leaving || context_.links.has_lost_messages() || writer_report_.has_lost_messages)
     leave_site("a connection to another instance broke");
   streams_.maintain_links();
+  streams_.update_report_delay(dispatcher_.get_backlog_count() + replies_.get_held_count());
   const Shipper* standby = streams_.find_synchronous_shipper();
   context_.peers.update_late_instances(standby != nullptr ? standby->get_delay() : 0s, now);
   routes_.update_contention(now);

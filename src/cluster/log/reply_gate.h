@@ -44,6 +44,7 @@ class ReplyGate {
     });
   }
 
+  [[nodiscard]] size_t get_held_count() const { return replies_.get_size(); }
   [[nodiscard]] bool is_empty() const { return replies_.is_empty(); }
 
  private:

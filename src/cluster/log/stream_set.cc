@@ -126,6 +126,18 @@ void StreamSet::maintain_links() {
   }
 }
 
+// While the synchronous standby gets frames early, its acknowledgement follows the primary's flush by a round
+// trip. Only readers on the primary would notice that storage reports the flush within that time.
+void StreamSet::update_report_delay(size_t transaction_count) {
+  // With fewer transactions, no further append is likely to carry the report.
+  constexpr size_t kMinTransactionCount = 16;
+  constexpr Duration kMaxReportDelay = 2ms;
+  const Shipper* standby = find_synchronous_shipper();
+  const bool may_delay = transaction_count >= kMinTransactionCount && standby != nullptr &&
+                         standby->is_shipping_early() && get_apply_progress().may_delay_offers;
+  get_own_stream().set_report_delay(may_delay ? std::min(standby->get_delay() / 2, kMaxReportDelay) : 0s);
+}
+
 bool StreamSet::are_all_open() const {
   return std::ranges::all_of(streams_,
                              [](const auto& entry) { return entry.second->get_appender().is_open(); });

@@ -25,6 +25,8 @@ class StreamSet final : private ShipperHost {
   TimePoint append_heartbeats(Scn sealable_scn, TimePoint now);
   // Call it every tick.
   void maintain_links();
+  // Call it every tick, with the number of unanswered transactions.
+  void update_report_delay(size_t transaction_count);
 
   [[nodiscard]] bool are_all_open() const;
   // Of the own stream.

@@ -50,6 +50,7 @@ class Shipper {
   [[nodiscard]] RedoOffset get_needed_offset(StreamIndex stream) const;
   [[nodiscard]] const std::string& get_site() const { return site_; }
   [[nodiscard]] TimePoint get_delivery_time() const { return link_.get_delivery_time(); }
+  [[nodiscard]] bool is_shipping_early() const { return acknowledgement_.early_shipping_term != 0; }
   [[nodiscard]] Duration get_delay() const { return link_.get_delay(); }
   [[nodiscard]] StandbyLinkStatus get_status() const;
 

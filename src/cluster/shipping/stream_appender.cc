@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/check.h"
+#include "common/protocol/durability_messages.h"
 
 namespace redoguard {
 namespace {
@@ -43,6 +44,7 @@ Duration StreamAppender::get_oldest_pending_age() const {
 
 void StreamAppender::open_stream() {
   storage_.emplace(loop_, storage_address_);
+  sent_report_delay_ = {};
   storage_->handle_notification<FramesAccepted>([this](const FramesAccepted& accepted) {
     accepted_end_ = accepted.end;
     callbacks_.on_accepted(accepted);
@@ -76,6 +78,8 @@ void StreamAppender::open_stream() {
 
 void StreamAppender::send_append(const FrameBatch& batch) {
   if (!is_connected_) return;
+  if (std::exchange(sent_report_delay_, report_delay_) != report_delay_)
+    storage_->send_notification(SetDurabilityReportDelay{report_delay_});
   const AppendFrames request{stream_, token_, batch.frames, callbacks_.on_accepted != nullptr,
                              callbacks_.on_progress != nullptr};
   storage_->send_request(request, kStorageTimeout + get_pending_size() / kMinAppendRate * 1s,

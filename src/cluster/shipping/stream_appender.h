@@ -30,6 +30,8 @@ class StreamAppender {
 
   // Requires is_open. `frames` continues get_appended_tail and ends at `end`.
   void append_frames(SharedBytes frames, const StreamPosition& end);
+  // See SetDurabilityReportDelay. It applies from the next append on.
+  void set_report_delay(Duration max_delay) { report_delay_ = max_delay; }
 
   [[nodiscard]] bool is_open() const { return is_open_; }
   [[nodiscard]] FencingToken get_token() const { return token_; }
@@ -72,6 +74,8 @@ class StreamAppender {
   std::unique_ptr<Timer> reopen_timer_;
   bool is_open_ = false;
   bool is_connected_ = false;
+  Duration report_delay_{};
+  Duration sent_report_delay_{};  // On the current connection.
   StreamPosition accepted_end_;
   StreamPosition durable_tail_;
   std::deque<PendingAppend> pending_;

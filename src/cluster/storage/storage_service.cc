@@ -4,13 +4,13 @@
 
 #include "cluster/storage/integrity/page_repairer.h"
 #include "cluster/storage/membership/write_grantor.h"
+#include "cluster/storage/redo/durability_reporter.h"
 #include "cluster/storage/redo/early_shipping_gate.h"
 #include "cluster/storage/redo/stream_read_service.h"
 #include "cluster/storage/retention/erasure_guard.h"
 #include "cluster/storage/retention/hold_service.h"
-#include "common/protocol/durability_pacing.h"
+#include "common/protocol/durability_messages.h"
 #include "common/protocol/loop_monitor.h"
-#include "common/runtime/paced_timer.h"
 
 namespace redoguard {
 
@@ -34,9 +34,10 @@ class StorageServer {
               early_shipping_.handle_view_change();
             }),
         store_(disk_, page_loop_, pages_, membership_, corruption_registry_, settings_,
-               [this](bool has_records) { schedule_durable_vector(has_records); }),
+               [this](bool has_records) {
+                 if (reporter_) reporter_->schedule_durable_vector(has_records);
+               }),
         stream_reads_(store_, page_disk_, control_queue_),
-        durable_vector_timer_(loop_, kDurabilityReportInterval, [this] { send_durable_vector(); }),
         loop_monitor_(loop_, runtime.get_monitored_loops(), [] {}),
         timer_(loop_.create_timer([this] { run_periodic_checks(); })) {
     loop_.post_task([this] { control_queue_.enqueue_task(start_serving()); });
@@ -125,7 +126,7 @@ class StorageServer {
     });
     server_->handle_close([this](PeerId peer) {
       std::erase_if(withheld_responses_, [&](const auto& answer) { return answer.first == peer; });
-      durable_vector_peers_.erase(peer);
+      reporter_->remove_peer(peer);
       store_.get_holds().release_reader_holds(peer);
       membership_.evict_peer(peer);
     });
@@ -145,26 +146,32 @@ class StorageServer {
   }
 
   void register_redo_handlers() {
-    register_stream_handler<OpenStream>(
-        [this](RedoStream& stream, OpenStream request, PeerId peer, auto respond) {
-          if (request.reports_durable_vector) durable_vector_peers_.insert(peer);
-          stream.open_stream(request.token, peer, [this, respond](const Result<StreamPosition>& tail) {
-            respond(tail);
-            if (tail) schedule_durable_vector(true);
-          });
-        });
-    register_stream_handler<AppendFrames>(
-        [this](RedoStream& stream, AppendFrames request, PeerId peer, auto respond) {
-          AppendCallbacks callbacks{{}, respond};
-          if (request.reports_acceptance) {
-            callbacks.on_acceptance = [this, peer, index = request.stream](const StreamPosition& end) {
-              server_->send_notification(
-                  peer, FramesAccepted{index, end, early_shipping_.release_frames(index, end.offset)});
-            };
-          }
-          if (request.reports_progress)
-            callbacks.on_progress = [this, peer] { server_->send_notification(peer, AppendProgress{}); };
-          stream.append_frames(std::move(request), peer, std::move(callbacks));
+    reporter_.emplace(loop_, *server_, [this] { return store_.get_durable_vector(); });
+    register_stream_handler<OpenStream>([this](RedoStream& stream, OpenStream request, auto responder) {
+      if (request.reports_durable_vector) reporter_->subscribe_peer(responder.peer);
+      stream.open_stream(request.token, responder.peer,
+                         [this, responder](const Result<StreamPosition>& tail) {
+                           server_->send_response(responder, tail);
+                           if (tail) reporter_->schedule_durable_vector(true);
+                         });
+    });
+    register_stream_handler<AppendFrames>([this](RedoStream& stream, AppendFrames request, auto responder) {
+      const PeerId peer = responder.peer;
+      AppendCallbacks callbacks{{}, [this, responder](const Result<StreamPosition>& end) {
+                                  reporter_->report_completion(responder, end);
+                                }};
+      if (request.reports_acceptance) {
+        callbacks.on_acceptance = [this, peer, index = request.stream](const StreamPosition& end) {
+          reporter_->report_acceptance(peer, {index, end, early_shipping_.release_frames(index, end.offset)});
+        };
+      }
+      if (request.reports_progress)
+        callbacks.on_progress = [this, peer] { server_->send_notification(peer, AppendProgress{}); };
+      stream.append_frames(std::move(request), peer, std::move(callbacks));
+    });
+    server_->handle_notification<SetDurabilityReportDelay>(
+        [this](SetDurabilityReportDelay request, PeerId peer) {
+          reporter_->set_max_delay(peer, request.max_delay);
         });
     server_->handle_request<DrainEarlyShipping>([this](DrainEarlyShipping request, auto responder) {
       early_shipping_.start_drain(request, [this, responder](const Result<EmptyResponse>& response) {
@@ -173,29 +180,12 @@ class StorageServer {
     });
   }
 
-  // One notification covers all streams of a flush.
-  void schedule_durable_vector(bool is_urgent) {
-    if (!durable_vector_peers_.empty()) durable_vector_timer_.schedule_callback(is_urgent);
-  }
-
-  void send_durable_vector() {
-    const DurableVector vector = store_.get_durable_vector();
-    for (const PeerId peer : durable_vector_peers_) server_->send_notification(peer, vector);
-  }
-
-  template <typename Request>
-  auto make_callback(Responder<Request> responder) {
-    return [this, responder](const Result<typename Request::Response>& response) {
-      server_->send_response(responder, response);
-    };
-  }
-
   template <typename Request, typename Handler>
   void register_stream_handler(Handler handler) {
     server_->handle_request<Request>([this, handler](Request request, Responder<Request> responder) {
       const Result<RedoStream*> stream = store_.find_stream(request.stream);
       if (!stream) return server_->send_response(responder, tl::unexpected(stream.error()));
-      handler(**stream, std::move(request), responder.peer, make_callback(responder));
+      handler(**stream, std::move(request), responder);
     });
   }
 
@@ -283,8 +273,7 @@ class StorageServer {
   std::optional<RpcServer> server_;
   std::optional<RequestRouter> router_;
   std::optional<HoldService> hold_service_;
-  absl::btree_set<PeerId> durable_vector_peers_;
-  PacedTimer durable_vector_timer_;
+  std::optional<DurabilityReporter> reporter_;
   LoopMonitor loop_monitor_;
   std::unique_ptr<Timer> timer_;
   TimePoint last_maintenance_time_;

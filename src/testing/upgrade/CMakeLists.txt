@@ -4,7 +4,7 @@ endif()
 
 # message_types.h lists the messages of all headers but those whose messages stay within a site.
 file(GLOB_RECURSE headers RELATIVE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/src/*.h)
-list(FILTER headers EXCLUDE REGEX "^(testing|cluster/log|cluster/writer)/|/test_|/(handoff|version)_messages")
+list(FILTER headers EXCLUDE REGEX "^(testing|cluster/log|cluster/writer)/|/test_|/(durability|handoff|version)_messages")
 set(includes "")
 set(entries "")
 foreach(header IN LISTS headers)

@@ -1,4 +1,5 @@
 #include "cluster/storage/test_fixture.h"
+#include "common/protocol/durability_messages.h"
 #include "common/protocol/early_shipping_messages.h"
 
 namespace redoguard::storage {
@@ -477,6 +478,35 @@ TEST_F(RedoTest, ReportsAcceptanceBeforeDurabilityAndKeepsAcceptedFramesOfFenced
   site.disk.set_hanging(false);
   EXPECT_EQ(site.wait_for_response(adoption).value(), tails[0]);
   site.scheduler.run_for(20ms);
+  EXPECT_EQ(durable->scns[0], tails[0].scn);
+}
+
+TEST_F(RedoTest, HoldsDurabilityReportsUntilTheNextAcceptanceOrTheirDelay) {
+  std::optional<DurableVector> durable;
+  RpcClient& client = site.get_client(0);
+  client.handle_notification<DurableVector>([&](DurableVector message) { durable = message; });
+  ASSERT_TRUE(site.send_request(OpenStream{0, view.stream_writers[0].token, true}));
+  client.send_notification(SetDurabilityReportDelay{500ms});
+  const auto start_append = [this] {
+    Bytes frame;
+    append_test_frame(frame, 0, tails[0], 100);
+    const auto append =
+        site.start_request(AppendFrames{0, view.stream_writers[0].token, SharedBytes(frame), true});
+    site.scheduler.run_for(100ms);
+    return append;
+  };
+  const auto first_append = start_append();
+  const StreamPosition first_tail = tails[0];
+  EXPECT_FALSE(first_append->has_value());
+  EXPECT_LT(durable.value().scns[0], first_tail.scn);
+
+  const auto second_append = start_append();
+  EXPECT_TRUE(first_append->has_value());
+  EXPECT_FALSE(second_append->has_value());
+  EXPECT_EQ(durable->scns[0], first_tail.scn);
+
+  site.scheduler.run_for(500ms);
+  EXPECT_TRUE(second_append->has_value());
   EXPECT_EQ(durable->scns[0], tails[0].scn);
 }
 
