@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <sys/socket.h>
 
 #include "common/base/check.h"
 
@@ -12,8 +13,16 @@ constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 // TLS 1.3 allows 2^24.5 records per AES-GCM key, and OpenSSL never updates a key by itself. This limit is low
 // enough that a message of 40 MiB, as in the tests, crosses an update.
 constexpr uint64_t kRecordsPerKey = 2048;
-// By default OpenSSL reads one record per system call.
-constexpr size_t kTlsReadSize = 128 * kKibibyte;
+// OpenSSL's own buffer holds one record. With a larger one, it moves all buffered bytes after each record.
+constexpr size_t kInputBufferSize = 112 * kKibibyte;
+
+BIO* create_bio(const BIO_METHOD* method, void* data) {
+  BIO* bio = BIO_new(method);
+  REDOGUARD_CHECK(bio != nullptr);
+  BIO_set_data(bio, data);
+  BIO_set_init(bio, 1);
+  return bio;
+}
 
 // BIO_s_mem would also clear each byte before and after its use.
 BIO* create_output_bio(Bytes& output) {
@@ -27,26 +36,54 @@ BIO* create_output_bio(Bytes& output) {
                       [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
     return method;
   }();
-  BIO* bio = BIO_new(kMethod);
-  REDOGUARD_CHECK(bio != nullptr);
-  BIO_set_data(bio, &output);
-  BIO_set_init(bio, 1);
-  return bio;
+  return create_bio(kMethod, &output);
 }
 
 }  // namespace
 
-TlsSession::TlsSession(SSL_CTX* context, int descriptor, bool is_server) : session_(SSL_new(context)) {
+TlsSession::TlsSession(SSL_CTX* context, int descriptor, bool is_server)
+    : session_(SSL_new(context)),
+      descriptor_(descriptor),
+      input_buffer_(std::make_unique_for_overwrite<char[]>(kInputBufferSize)) {
   REDOGUARD_CHECK(session_ != nullptr);
-  SSL_set_bio(session_, BIO_new_socket(descriptor, BIO_NOCLOSE), create_output_bio(output_));
+  SSL_set_bio(session_, create_input_bio(), create_output_bio(output_));
   SSL_set_read_ahead(session_, 1);
-  SSL_set_default_read_buffer_len(session_, kTlsReadSize);
-  // Messages carry their sizes, so a truncation needs no close_notify to be noticed.
-  SSL_set_options(session_, SSL_OP_IGNORE_UNEXPECTED_EOF);
   (is_server ? SSL_set_accept_state : SSL_set_connect_state)(session_);
 }
 
 TlsSession::~TlsSession() { SSL_free(session_); }
+
+// It never reports the end of the stream as such. Messages carry their sizes, so a truncation needs no
+// close_notify to be noticed.
+BIO* TlsSession::create_input_bio() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "input");
+    BIO_meth_set_read(method, [](BIO* bio, char* data, int size) {
+      const ssize_t result =
+          static_cast<TlsSession*>(BIO_get_data(bio))->read_ciphertext(std::span(data, size));
+      BIO_clear_retry_flags(bio);
+      if (result < 0 && errno == EAGAIN) BIO_set_retry_read(bio);
+      return static_cast<int>(result);
+    });
+    BIO_meth_set_ctrl(method, [](BIO*, int, long, void*) { return 0L; });
+    return method;
+  }();
+  return create_bio(kMethod, this);
+}
+
+ssize_t TlsSession::read_ciphertext(std::span<char> buffer) {
+  if (!input_.empty()) {
+    const size_t size = input_.copy(buffer.data(), buffer.size());
+    input_.remove_prefix(size);
+    return static_cast<ssize_t>(size);
+  }
+  std::array<iovec, 2> vectors{{{buffer.data(), buffer.size()}, {input_buffer_.get(), kInputBufferSize}}};
+  msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  const ssize_t size = ::recvmsg(descriptor_, &message, MSG_DONTWAIT);
+  if (size <= std::ssize(buffer)) return size;
+  input_ = {input_buffer_.get(), size - buffer.size()};
+  return std::ssize(buffer);
+}
 
 Result<bool> TlsSession::continue_handshake() {
   ERR_clear_error();
@@ -64,7 +101,7 @@ Result<size_t> TlsSession::read_bytes(std::span<char> buffer) {
   return check_failure(result).map([] { return size_t{0}; });
 }
 
-bool TlsSession::has_buffered_input() const { return SSL_has_pending(session_) == 1; }
+bool TlsSession::has_buffered_input() const { return !input_.empty() || SSL_has_pending(session_) == 1; }
 
 Result<size_t> TlsSession::encrypt_pieces(std::span<const ByteSpan> pieces, size_t max_size) {
   size_t size = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <openssl/types.h>
+#include <sys/types.h>
 
 #include "common/base/bytes.h"
 #include "common/base/result.h"
@@ -29,11 +30,17 @@ class TlsSession {
   void consume_output(size_t size);
 
  private:
+  [[nodiscard]] BIO* create_input_bio();
+  // Has the result of recv, and keeps further bytes of the socket in input_.
+  [[nodiscard]] ssize_t read_ciphertext(std::span<char> buffer);
   [[nodiscard]] bool write_record(ByteSpan plaintext);
   // `result` is that of a failed OpenSSL call. Succeeds if the call only needs more input.
   [[nodiscard]] Result<> check_failure(int result) const;
 
   SSL* session_;
+  int descriptor_;
+  std::unique_ptr<char[]> input_buffer_;
+  ByteSpan input_;  // The part of input_buffer_ that OpenSSL has not read.
   uint64_t record_count_ = 0;
   Bytes partial_record_;
   Bytes output_;
