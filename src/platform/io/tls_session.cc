@@ -15,6 +15,9 @@ constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr uint64_t kRecordsPerKey = 2048;
 // OpenSSL's own buffer holds one record. With a larger one, it moves all buffered bytes after each record.
 constexpr size_t kInputBufferSize = 112 * kKibibyte;
+// OpenSSL copies a record to offset 8 of a page-aligned buffer. On AMD Zen 4, memcpy is 20 times slower if
+// the destination's offset in its page is 1 to 15 bytes above the source's.
+constexpr size_t kPartialRecordOffset = 64;
 
 BIO* create_bio(const BIO_METHOD* method, void* data) {
   BIO* bio = BIO_new(method);
@@ -44,7 +47,8 @@ BIO* create_output_bio(Bytes& output) {
 TlsSession::TlsSession(SSL_CTX* context, int descriptor, bool is_server)
     : session_(SSL_new(context)),
       descriptor_(descriptor),
-      input_buffer_(std::make_unique_for_overwrite<char[]>(kInputBufferSize)) {
+      input_buffer_(std::make_unique_for_overwrite<char[]>(kInputBufferSize)),
+      partial_record_(kPartialRecordOffset, 0) {
   REDOGUARD_CHECK(session_ != nullptr);
   SSL_set_bio(session_, create_input_bio(), create_output_bio(output_));
   SSL_set_read_ahead(session_, 1);
@@ -106,17 +110,23 @@ bool TlsSession::has_buffered_input() const { return !input_.empty() || SSL_has_
 Result<size_t> TlsSession::encrypt_pieces(std::span<const ByteSpan> pieces, size_t max_size) {
   size_t size = 0;
   bool is_written = true;
-  for (ByteSpan piece : pieces) {
-    piece = piece.substr(0, max_size - size);
+  const auto get_partial_record = [this] { return ByteSpan(partial_record_).substr(kPartialRecordOffset); };
+  for (size_t index = 0; index < pieces.size(); ++index) {
+    ByteSpan piece = pieces[index].substr(0, max_size - size);
     size += piece.size();
     while (!piece.empty() && is_written) {
-      const ByteSpan part = piece.substr(0, kRecordSize - partial_record_.size());
-      piece.remove_prefix(part.size());
-      const ByteSpan record = part.size() == kRecordSize ? part : ByteSpan(partial_record_.append(part));
-      if (record.size() == kRecordSize) is_written = write_record(record);
+      ByteSpan record = piece.substr(0, kRecordSize - get_partial_record().size());
+      piece.remove_prefix(record.size());
+      const bool is_complete =
+          get_partial_record().size() + record.size() == kRecordSize || index + 1 == pieces.size();
+      if (!is_complete || !get_partial_record().empty()) {
+        partial_record_.append(record);
+        record = get_partial_record();
+      }
+      if (is_complete) is_written = write_record(record);
     }
   }
-  if (is_written && (partial_record_.empty() || write_record(partial_record_))) return size;
+  if (is_written && (get_partial_record().empty() || write_record(get_partial_record()))) return size;
   return make_error(ErrorCode::kUnavailable, "the TLS session has failed");
 }
 
@@ -133,7 +143,7 @@ bool TlsSession::write_record(ByteSpan plaintext) {
   }
   const int size = static_cast<int>(plaintext.size());
   const bool is_written = SSL_write(session_, plaintext.data(), size) == size;
-  partial_record_.clear();
+  partial_record_.resize(kPartialRecordOffset);
   return is_written;
 }
 

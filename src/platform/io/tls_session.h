@@ -42,7 +42,7 @@ class TlsSession {
   std::unique_ptr<char[]> input_buffer_;
   ByteSpan input_;  // The part of input_buffer_ that OpenSSL has not read.
   uint64_t record_count_ = 0;
-  Bytes partial_record_;
+  Bytes partial_record_;  // From kPartialRecordOffset on.
   Bytes output_;
   size_t output_offset_ = 0;
 };
