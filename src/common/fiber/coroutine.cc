@@ -11,6 +11,7 @@
 
 #include "common/base/check.h"
 #include "common/base/coroutine_local.h"
+#include "common/fiber/cache_prefetch.h"
 
 #ifdef __has_feature
 #define REDOGUARD_HAS_FEATURE(feature) __has_feature(feature)
@@ -42,7 +43,6 @@ constexpr size_t kGuardSize = 64 * kKibibyte;
 constexpr size_t kRetainedStackSize = 32 * kKibibyte;
 constexpr uint64_t kMappingsPerStack = 2;  // The guard is a mapping of its own.
 constexpr uint64_t kDefaultMaxMapCount = 65530;
-constexpr size_t kCacheLineSize = 64;
 constexpr size_t kMaxPrefetchSize = 16 * kKibibyte;
 
 thread_local Coroutine* current_coroutine = nullptr;
@@ -82,6 +82,7 @@ Coroutine::Coroutine(std::function<void()> body) : body_(std::move(body)) {
   madvise(mapping, kStackSize, MADV_NOHUGEPAGE);
   stack_ = static_cast<char*>(mapping);
   context_ = context::make_fcontext(stack_ + kStackSize, kStackSize, &EntryPoint::run_body);
+  previous_context_ = context_;
   REDOGUARD_IF_TSAN(sanitizer_fiber_ = __tsan_create_fiber(0));
 }
 
@@ -102,6 +103,7 @@ void Coroutine::resume_body() {
   REDOGUARD_IF_ASAN(__sanitizer_start_switch_fiber(&fake_stack, stack_, kStackSize));
   REDOGUARD_IF_TSAN(void* outer_fiber = std::exchange(caller_sanitizer_fiber, __tsan_get_current_fiber()));
   REDOGUARD_IF_TSAN(__tsan_switch_to_fiber(sanitizer_fiber_, 0));
+  previous_context_ = context_;
   context_ = context::jump_fcontext(context_, this).fctx;
   REDOGUARD_IF_TSAN(caller_sanitizer_fiber = outer_fiber);
   REDOGUARD_IF_ASAN(__sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr));
@@ -111,8 +113,10 @@ void Coroutine::resume_body() {
 
 void Coroutine::prefetch_stack() const {
   const char* begin = static_cast<const char*>(context_);
-  const char* end = std::min<const char*>(begin + kMaxPrefetchSize, stack_ + kStackSize);
-  for (const char* line = begin; line < end; line += kCacheLineSize) __builtin_prefetch(line);
+  prefetch_memory(begin, std::min<size_t>(stack_ + kStackSize - begin, kMaxPrefetchSize));
+  const char* deeper_begin = std::min(begin, static_cast<const char*>(previous_context_));
+  const size_t deeper_size = std::min<size_t>(begin - deeper_begin, kMaxPrefetchSize);
+  prefetch_memory(begin - deeper_size, deeper_size);
 }
 
 void Coroutine::trim_stack() {

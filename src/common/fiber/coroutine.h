@@ -28,7 +28,8 @@ class Coroutine {
   void resume_body();
   // Returns from the innermost resume_body call of this thread.
   static void suspend_current();
-  // Starts loading the frames of a suspended body into the processor's cache.
+  // Starts loading the frames of a suspended body into the processor's cache, and the deeper frames of its
+  // previous suspension, to which it probably returns.
   void prefetch_stack() const;
   // Frees the pages that a suspended body has touched below its current frames, except the first few.
   void trim_stack();
@@ -42,6 +43,7 @@ class Coroutine {
   std::function<void()> body_;
   char* stack_ = nullptr;
   void* context_ = nullptr;
+  void* previous_context_ = nullptr;
   void* caller_context_ = nullptr;
   bool is_started_ = false;
   bool is_finished_ = false;

@@ -11,6 +11,7 @@
 #include <system_error>
 
 #include "common/base/check.h"
+#include "common/fiber/cache_prefetch.h"
 
 namespace redoguard {
 namespace {
@@ -180,6 +181,11 @@ void FiberScheduler::poll_sockets(BusyPoller& poller) {
       },
       [&] { wait_for_sockets(prepare_to_sleep()); });
   REDOGUARD_CHECK(event_count >= 0 || errno == EINTR, "errno={}", errno);
+  for (int index = 0; index < event_count; ++index) __builtin_prefetch(events[index].data.ptr);
+  for (int index = 0; index < event_count; ++index) {
+    if (const auto* socket = static_cast<PolledSocket*>(events[index].data.ptr))
+      prefetch_shared_object(&socket->fiber_);
+  }
   for (int index = 0; index < event_count; ++index) {
     auto* socket = static_cast<PolledSocket*>(events[index].data.ptr);
     if (socket == nullptr) continue;
@@ -200,6 +206,7 @@ void FiberScheduler::drain_mailbox() {
     batch_.swap(mailbox_->woken_fibers);
     new_bodies.swap(mailbox_->new_bodies);
   }
+  for (const std::shared_ptr<Fiber>& fiber : batch_) prefetch_shared_object(fiber.get());
   for (const std::shared_ptr<Fiber>& fiber : batch_) make_ready(*fiber);
   batch_.clear();
   for (std::function<void()>& body : new_bodies) {
@@ -213,9 +220,14 @@ void FiberScheduler::drain_mailbox() {
 
 void FiberScheduler::run_ready_fibers() {
   batch_.swap(ready_fibers_);
-  for (const std::shared_ptr<Fiber>& fiber : batch_) {
+  const auto prefetch_stack = [this](size_t index) {
+    if (index < batch_.size() && batch_[index]->coroutine_) batch_[index]->coroutine_->prefetch_stack();
+  };
+  prefetch_stack(0);
+  for (size_t index = 0; index < batch_.size(); ++index) {
+    const std::shared_ptr<Fiber>& fiber = batch_[index];
+    prefetch_stack(index + 1);
     if (!fiber->coroutine_) continue;
-    fiber->coroutine_->prefetch_stack();
     fiber->is_ready_ = false;
     current_fiber = fiber.get();
     slice_end_ = TimePoint::clock::now() + kTimeSlice;

@@ -17,6 +17,8 @@
 #include <string_view>
 #include <utility>
 
+#include "common/base/prefetch.h"
+
 namespace redoguard {
 namespace {
 
@@ -94,6 +96,8 @@ template <bool kIsEncrypting>
 int initialize_cipher(GcmCipher* cipher, const uint8_t* key, size_t key_size, const uint8_t* iv,
                       size_t iv_size, const OSSL_PARAM* parameters) {
   if ((key != nullptr && key_size != kGcmKeySize) || (iv != nullptr && iv_size != kGcmIvSize)) return 0;
+  // A thread serves many connections, so the keys are rarely in the processor's cache.
+  prefetch_bytes({reinterpret_cast<const char*>(cipher), sizeof(*cipher)});
   cipher->is_encrypting = kIsEncrypting;
   cipher->has_tag = false;
   cipher->stage = iv != nullptr ? GcmCipher::Stage::kHasIv : GcmCipher::Stage::kNeedsIv;

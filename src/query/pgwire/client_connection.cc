@@ -106,6 +106,8 @@ class ClientConnection final : InputSource, SessionClient, RegisteredSession {
             (session_ ? server_.settings.transfer_timeout : server_.settings.startup_timeout) / 1ms);
       }
       fiber.wait_for_wake(deadline);
+      socket_.prefetch_tls_state();
+      if (protocol_) protocol_->prefetch_request_state();
     }
   }
 
@@ -126,6 +128,10 @@ class ClientConnection final : InputSource, SessionClient, RegisteredSession {
     return protocol_->has_pipelined_request(is_expected);
   }
   bool has_pipelined_commit() override { return protocol_->has_pipelined_commit(); }
+  void prefetch_response_state() const override {
+    if (session_) session_->prefetch_response_state();
+    socket_.prefetch_tls_state();
+  }
 
   void receive_signal(sql::SessionSignal signal) override {
     if (signal == sql::SessionSignal::kTerminate) {

@@ -1,10 +1,12 @@
 #include "query/pgwire/client_socket.h"
 
+#include <malloc.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/socket.h>
 
 #include "common/base/reused_buffer.h"
+#include "common/fiber/cache_prefetch.h"
 #include "common/tls/tls_context.h"
 #include "query/session/errors.h"
 
@@ -77,6 +79,15 @@ std::optional<size_t> ClientSocket::write_socket(ByteSpan bytes) {
   const ssize_t size = send(socket_.get_descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (size < 0 && errno != EAGAIN) return std::nullopt;
   return size < 0 ? 0 : size;
+}
+
+void ClientSocket::prefetch_tls_state() const {
+  constexpr size_t kBioSize = 128;
+  constexpr size_t kTypicalOutputSize = 192;
+  if (!tls_) return;
+  prefetch_memory(tls_.get(), tls_size_);
+  prefetch_memory(bio_, kBioSize);
+  prefetch_buffer(tls_output_, kTypicalOutputSize);
 }
 
 size_t ClientSocket::receive_bytes(char* buffer, size_t capacity) {
@@ -191,6 +202,8 @@ void ClientSocket::start_tls(SSL_CTX& context, uint64_t records_per_key, TimePoi
   if (!tls_) throw ConnectionClosed{};
   BIO* bio = create_bio();
   SSL_set_bio(tls_.get(), bio, bio);
+  tls_size_ = malloc_usable_size(tls_.get());
+  bio_ = bio;
   while (true) {
     const int result = SSL_accept(tls_.get());
     if (result != 1) check_tls_result(result);

@@ -35,6 +35,8 @@ class ClientSocket {
   // Thread-safe. From now on a method throws instead of waiting for the client.
   void refuse_waits() { refuses_waits_ = true; }
 
+  void prefetch_tls_state() const;
+
   [[nodiscard]] bool is_encrypted() const { return tls_ != nullptr; }
   [[nodiscard]] bool is_closed_by_peer() const { return socket_.is_closed_by_peer; }
 
@@ -57,6 +59,8 @@ class ClientSocket {
   std::atomic<bool> refuses_waits_ = false;
   Bytes tls_output_;  // Records that have not been sent.
   std::unique_ptr<SSL, TlsDeleter> tls_;
+  size_t tls_size_ = 0;  // Of the opaque object.
+  const BIO* bio_ = nullptr;
   uint64_t records_per_key_ = 0;
   // An upper bound for both directions since the last key update: a read or write handles at most one record.
   uint64_t record_count_ = 0;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/fiber/cache_prefetch.h"
 #include "query/session/errors.h"
 
 namespace redoguard {
@@ -69,9 +70,15 @@ void MessageReader::receive_input(size_t unread_size) {
     } else if (end_offset_ == capacity_) {
       move_to_buffer(get_next_capacity(), unread_size);
     }
-    end_offset_ +=
+    last_input_size_ =
         source_.receive_bytes(&buffer_[end_offset_], capacity_ - end_offset_, has_buffered_input());
+    end_offset_ += last_input_size_;
   }
+}
+
+void MessageReader::prefetch_free_space() const {
+  prefetch_memory(buffer_.get() + end_offset_,
+                  std::min({last_input_size_, capacity_ - end_offset_, kNormalCapacity}));
 }
 
 size_t MessageReader::get_next_capacity() const {

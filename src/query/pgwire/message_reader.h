@@ -54,6 +54,9 @@ class MessageReader {
     return {buffer_.get() + read_offset_, end_offset_ - read_offset_};
   }
 
+  // Prefetches as much free space as the last input has filled.
+  void prefetch_free_space() const;
+
   [[nodiscard]] uint64_t get_position() const { return base_position_ + read_offset_; }
   [[nodiscard]] bool has_buffered_input() const { return read_offset_ < end_offset_; }
   // Whether the next message has begun to arrive and has `type`.
@@ -84,6 +87,7 @@ class MessageReader {
   size_t retained_offset_ = 0;
   size_t read_offset_ = 0;
   size_t end_offset_ = 0;
+  size_t last_input_size_ = 0;
 };
 
 }  // namespace redoguard

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "common/base/reused_buffer.h"
+#include "common/fiber/cache_prefetch.h"
 #include "query/pgwire/commit_search.h"
 
 namespace redoguard {
@@ -74,6 +75,13 @@ bool QueryProtocol::charge_retained_input() {
 
 bool QueryProtocol::is_idle() const {
   return is_ready_for_query_ && coordinator_.transaction.state.block == TransactionBlock::kIdle;
+}
+
+void QueryProtocol::prefetch_request_state() const {
+  constexpr size_t kTypicalParameterCount = 16;
+  reader_.prefetch_free_space();
+  prefetch_buffer(bind_request_.parameters, kTypicalParameterCount * sizeof(BindRequest::Parameter));
+  session_.prefetch_request_state();
 }
 
 void QueryProtocol::process_message(const FrontendMessage& message) {

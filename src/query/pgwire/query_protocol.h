@@ -25,6 +25,8 @@ class QueryProtocol {
   bool has_pipelined_commit();
   // Whether the last message was answered with ReadyForQuery outside a transaction.
   [[nodiscard]] bool is_idle() const;
+  // Prefetches the memory that the next request probably uses.
+  void prefetch_request_state() const;
 
  private:
   // Returns false if the input and the state that a rewind needs are too large to be kept.

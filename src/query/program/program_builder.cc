@@ -1,6 +1,7 @@
 #include "query/program/program_builder.h"
 
 #include "common/base/reused_buffer.h"
+#include "common/fiber/cache_prefetch.h"
 #include "query/sql/types/sql_error.h"
 
 namespace redoguard {
@@ -139,7 +140,17 @@ void ProgramBuilder::truncate_to(const Position& position) {
   statement_size_ = position.statement_size;
 }
 
+void ProgramBuilder::prefetch_statements() const {
+  const size_t count = std::max(statements_.size(), previous_position_.statement_count);
+  prefetch_buffer(statements_, std::min(count * sizeof(LoggedStatement), kMaxRetainedBufferSize));
+}
+
+void ProgramBuilder::prefetch_parameters() const {
+  prefetch_buffer(buffer_, std::min(previous_position_.parameter_size, kMaxRetainedBufferSize));
+}
+
 void ProgramBuilder::clear_program() {
+  previous_position_ = get_position();
   clear_buffer(buffer_, kMaxRetainedBufferSize);
   clear_buffer(statements_, kMaxRetainedBufferSize);
   moved_parameters_ = {};

@@ -118,6 +118,9 @@ class ProgramBuilder {
   }
   void truncate_to(const Position& position);
   void clear_program();
+  // These prefetch as much of the buffers as the current or the previous transaction has used.
+  void prefetch_statements() const;
+  void prefetch_parameters() const;
   void set_branch(const HistoryBranch& branch) { branch_ = branch; }
   [[nodiscard]] const HistoryBranch& get_branch() const { return branch_; }
 
@@ -138,6 +141,7 @@ class ProgramBuilder {
   size_t statement_size_ = 0;  // An upper bound for `statements_`, in memory and encoded.
   SharedBytes moved_parameters_;
   size_t savepoint_index_ = 0;
+  Position previous_position_;  // At the last clear_program.
   sql::RandomSource seed_source_;
   HistoryBranch branch_;
   ProgramUser user_;

@@ -97,6 +97,8 @@ CommitResult ProgramSubmitter::submit_request(CommitRequest request,
         std::exchange(stop_source_, {}).request_stop();
         return kNoDeadline;
       });
+  __builtin_prefetch(result.output.data());
+  context_.client.prefetch_response_state();
   context_.activity.end_request(result);
   if (result.outcome == CommitOutcome::kCancelled && reason != nullptr) result.output = reason;
   return result;

@@ -354,7 +354,7 @@ void Session::check_new_portal(std::string_view name) const {
 
 void Session::bind_portal(const BindRequest& request) {
   auto portal = std::make_shared<Portal>();
-  portal->prepared = get_prepared_statement(request.statement_name);
+  portal->prepared = recent_statements_.add_statement(get_prepared_statement(request.statement_name));
   const PreparedStatement& prepared = *portal->prepared;
   if (request.parameters.size() != prepared.parameter_types.size()) {
     sql::throw_error(sqlstate::kProtocolViolation,
@@ -615,6 +615,18 @@ void Session::send_output() {
   coordinator_.end_round();
   context_.flush_output();
   clear_buffer(context_.output, SessionContext::kMaxRetainedBufferSize);
+}
+
+void Session::prefetch_request_state() const {
+  recent_statements_.prefetch_statements();
+  coordinator_.prefetch_round_state();
+  transaction_.program.prefetch_parameters();
+}
+
+void Session::prefetch_response_state() const {
+  coordinator_.prefetch_round_state();
+  recent_statements_.prefetch_reference_counts();
+  coordinator_.portals.prefetch_changed_entries();
 }
 
 void Session::send_ready_for_query() {

@@ -2,6 +2,7 @@
 
 #include "query/program/backend_messages.h"
 #include "query/session/errors.h"
+#include "query/session/recent_statements.h"
 #include "query/session/transaction_coordinator.h"
 #include "query/sql/types/value_codec.h"
 
@@ -67,6 +68,11 @@ class Session {
   // Only appends the response while commits are postponed.
   void send_ready_for_query();
 
+  // These prefetch the memory that the session probably uses for its next request, and for the response to
+  // the result of a program.
+  void prefetch_request_state() const;
+  void prefetch_response_state() const;
+
  private:
   // Returns false if the round was rewound instead.
   bool report_error(sql::SqlError error);
@@ -124,6 +130,7 @@ class Session {
   TransactionCoordinator coordinator_;
   Transaction& transaction_ = coordinator_.transaction;
   std::optional<bool> reported_hot_standby_;
+  RecentStatements recent_statements_;
 };
 
 }  // namespace redoguard

@@ -91,11 +91,6 @@ void SessionContext::flush_output() {
   ++flush_count;
 }
 
-bool SessionContext::are_notices_enabled() const {
-  const std::string& level = variables.get_text("client_min_messages");
-  return level != "warning" && level != "error";
-}
-
 void SessionContext::append_warning(std::string_view code, std::string_view message) {
   if (variables.get_text("client_min_messages") == "error") return;
   append_report(Severity::kWarning, sql::SqlError(code, std::string(message)), output);

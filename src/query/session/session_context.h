@@ -69,6 +69,8 @@ class SessionClient {
   // Whether later messages of this round trip commit the block under the same statement_timeout. Waits for
   // them.
   virtual bool has_pipelined_commit() = 0;
+  // Prefetches the memory that the response to the result of a program uses.
+  virtual void prefetch_response_state() const {}
 };
 
 struct SessionIdentity {
@@ -131,7 +133,7 @@ class SessionContext {
   void stop_holding_output();
   // All of `output` must be confirmed.
   void flush_output();
-  [[nodiscard]] bool are_notices_enabled() const;
+  [[nodiscard]] bool are_notices_enabled() const { return variables.get_values().are_notices_enabled; }
   void append_warning(std::string_view code, std::string_view message);
 
   // Waits for a callback of the engine until the statement is cancelled.

@@ -164,6 +164,7 @@ std::string normalize_message_level(const Assignment& assignment) {
   static constexpr std::array<std::string_view, 4> kLevels{"log", "notice", "warning", "error"};
   const std::string_view* level = find_choice(assignment.value, kLevels);
   if (level == nullptr) assignment.throw_unsupported_value();
+  assignment.values.are_notices_enabled = *level != "warning" && *level != "error";
   return std::string(*level);
 }
 

@@ -22,6 +22,7 @@ struct VariableValues {
   Duration lock_timeout{};         // 0 is no limit.
   Duration max_standby_lag{};      // 0 is no limit.
   bool is_read_only_by_default = false;
+  bool are_notices_enabled = true;
   std::optional<sql::RoleId> assumed_role_id;  // From SET ROLE.
 };
 

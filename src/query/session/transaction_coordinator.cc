@@ -597,6 +597,16 @@ void TransactionCoordinator::end_round() {
   context_.completed_output_size = context_.output.size();
 }
 
+void TransactionCoordinator::prefetch_round_state() const {
+  constexpr size_t kTypicalStatementCount = 8;
+  constexpr size_t kTypicalOutputSize = 256;
+  portals.prefetch_undo_log();
+  prefetch_shared_object(&context_.variables.get_values());
+  prefetch_buffer(gaps_, kTypicalStatementCount * sizeof(ResponseSlot));
+  prefetch_buffer(context_.output, kTypicalOutputSize);
+  transaction.program.prefetch_statements();
+}
+
 void TransactionCoordinator::discard_unconfirmed_output() {
   // A GapStream has sent the output up to the rewind point and beyond.
   if (is_output_incomplete() && !can_rewind()) return context_.output.clear();

@@ -113,6 +113,8 @@ class TransactionCoordinator {
   void end_round();
   // Removes the output that must not be sent before a FATAL response.
   void discard_unconfirmed_output();
+  // Prefetches the buffers that every round uses.
+  void prefetch_round_state() const;
 
   Transaction transaction;
   UndoableMap<PreparedStatement> prepared_statements;

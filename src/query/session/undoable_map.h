@@ -9,6 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include "common/fiber/cache_prefetch.h"
+
 namespace redoguard {
 
 // Named objects of a session. Changes can be undone until forget_changes.
@@ -81,6 +83,13 @@ class UndoableMap {
     changes_.clear();
     if (changes_.capacity() > kMaxRetainedChangeCount) changes_.shrink_to_fit();
   }
+  void prefetch_undo_log() const { prefetch_buffer(changes_, kMaxPrefetchedChangeCount * sizeof(Change)); }
+  // The unnamed entry and the first replaced ones. Reads the undo log.
+  void prefetch_changed_entries() const {
+    prefetch_shared_object(unnamed_.get());
+    for (size_t index = 0; index < std::min(changes_.size(), kMaxPrefetchedChangeCount); ++index)
+      prefetch_shared_object(changes_[index].second.get());
+  }
   // These cannot be undone.
   void remove_unnamed_entry() { unnamed_.reset(); }
   void clear_entries() {
@@ -93,6 +102,7 @@ class UndoableMap {
   using Change = std::pair<std::string, Pointer>;  // A name and its previous entry.
 
   static constexpr size_t kMaxRetainedChangeCount = 64;
+  static constexpr size_t kMaxPrefetchedChangeCount = 16;
 
   Pointer exchange_entry(std::string_view name, Pointer entry) {
     if (name.empty()) return std::exchange(unnamed_, std::move(entry));
