@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "query/sql/types/bit_packing_avx512.h"
+
 namespace redoguard::sql {
 namespace {
 
@@ -86,6 +88,18 @@ class Alphabet {
   size_t range_count_ = 0;
 };
 
+// The results of `convert_bytes`, which takes and returns a ByteVector, for the first `size` byte values.
+template <typename ConvertBytes>
+ByteTable make_byte_table(size_t size, ConvertBytes convert_bytes) {
+  ByteTable table{};
+  ByteVector values{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+  for (size_t offset = 0; offset < size; offset += kGroupSize, values += uint8_t{kGroupSize}) {
+    const ByteVector results = convert_bytes(values);
+    std::memcpy(&table[offset], &results, sizeof(results));
+  }
+  return table;
+}
+
 size_t get_groups_size(size_t value_size) { return (value_size - kMinTailSize) / kGroupSize * kGroupSize; }
 
 // Adds evenly spaced groups to `counts`, and returns their size, which is below twice `min_sample_size`.
@@ -162,8 +176,15 @@ std::optional<ByteSpan> pack_bits(ByteSpan bytes, char* buffer) {
 
   const Alphabet alphabet(header);
   char* end = buffer + get_object_bytes(header).copy(buffer, sizeof(header));
+  const size_t prefix_size = get_avx512_prefix_size(groups.size());
+  if (prefix_size != 0) {
+    const ByteTable codes =
+        make_byte_table(256, [&](ByteVector values) { return alphabet.encode_bytes(values); });
+    if (!pack_with_avx512(groups.substr(0, prefix_size), codes, bit_count, end)) return std::nullopt;
+    end += prefix_size / 8 * bit_count;
+  }
   WordVector invalid_bits{};
-  for (size_t offset = 0; offset < groups.size(); offset += kGroupSize) {
+  for (size_t offset = prefix_size; offset < groups.size(); offset += kGroupSize) {
     auto words = std::bit_cast<WordVector>(
         alphabet.encode_bytes(load_unaligned<ByteVector>(&groups[offset])) ^ kHighBit);
     invalid_bits |= words;
@@ -194,7 +215,14 @@ bool unpack_bits(ByteSpan frame, std::span<char> output) {
   const size_t groups_size = get_groups_size(output.size());
   if (frame.size() != output.size() - groups_size / 8 * (8 - bit_count)) return false;
   const Alphabet alphabet(header);
-  for (size_t offset = 0; offset < groups_size; offset += kGroupSize) {
+  const size_t prefix_size = get_avx512_prefix_size(groups_size);
+  if (prefix_size != 0) {
+    const ByteTable bytes = make_byte_table(size_t{1} << bit_count,
+                                            [&](ByteVector codes) { return alphabet.decode_bytes(codes); });
+    unpack_with_avx512(frame.data(), bytes, bit_count, output.first(prefix_size));
+    frame.remove_prefix(prefix_size / 8 * bit_count);
+  }
+  for (size_t offset = prefix_size; offset < groups_size; offset += kGroupSize) {
     frame.remove_prefix(2 * bit_count);
     // Each load ends with its codes, so that it stays inside the frame.
     const char* last_word = frame.data() - sizeof(uint64_t);

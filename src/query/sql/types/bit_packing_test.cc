@@ -76,6 +76,26 @@ TEST_F(BitPackingTest, DecodesTheDocumentedLayout) {
   EXPECT_EQ(actual_value, expected_value + "a tail of size16");
 }
 
+// Processors with and without AVX-512 must read each other's frames.
+TEST_F(BitPackingTest, EncodesEveryWidthInTheDocumentedLayout) {
+  constexpr size_t kHeaderSize = 11;
+  constexpr size_t kGroupsSize = 2032;
+  constexpr uint8_t kFirstByte = 125;
+  for (size_t bit_count = 2; bit_count <= 7; ++bit_count) {
+    Bytes alphabet;
+    for (size_t code = 0; code < (1U << bit_count); ++code) alphabet += static_cast<char>(kFirstByte + code);
+    const Bytes value = (alphabet + generate_value(alphabet, kGroupsSize)).substr(0, kGroupsSize) + "tail";
+    Bytes expected_codes(kGroupsSize / 8 * bit_count, '\0');
+    for (size_t bit_index = 0; bit_index < kGroupsSize * bit_count; ++bit_index) {
+      const size_t code = static_cast<uint8_t>(value[bit_index / bit_count]) - kFirstByte;
+      expected_codes[bit_index / 8] |=
+          static_cast<char>((code >> bit_index % bit_count & 1) << bit_index % 8);
+    }
+    EXPECT_EQ(compress_and_verify(value).substr(kHeaderSize), expected_codes + "tail")
+        << "bit_count=" << bit_count;
+  }
+}
+
 TEST_F(BitPackingTest, RejectsFrameOfAnotherSize) {
   const Bytes frame = compress_and_verify(generate_value(kBase64, 1000));
   Bytes output(1000, '\0');
