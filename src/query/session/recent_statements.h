@@ -10,14 +10,10 @@ namespace redoguard {
 // again. They are only prefetched, so the statements may have been destroyed.
 class RecentStatements {
  public:
-  // `prepared` is an entry of the session's map. Returns it.
-  const std::shared_ptr<PreparedStatement>& add_statement(
-      const std::shared_ptr<PreparedStatement>& prepared) {
-    if (std::ranges::find(entries_, prepared.get(), &Entry::statement) == entries_.end()) {
-      entries_[next_index_++ % entries_.size()] = {&prepared, prepared.get(),
-                                                   prepared->parameter_types.data()};
-    }
-    return prepared;
+  // `prepared` is an entry of the session's map.
+  void add_statement(const std::shared_ptr<PreparedStatement>& prepared) {
+    if (std::ranges::find(entries_, prepared.get(), &Entry::statement) != entries_.end()) return;
+    entries_[next_index_++ % entries_.size()] = {&prepared, prepared.get(), prepared->parameter_types.data()};
   }
 
   void prefetch_statements() const {

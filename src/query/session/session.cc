@@ -354,7 +354,9 @@ void Session::check_new_portal(std::string_view name) const {
 
 void Session::bind_portal(const BindRequest& request) {
   auto portal = std::make_shared<Portal>();
-  portal->prepared = recent_statements_.add_statement(get_prepared_statement(request.statement_name));
+  const std::shared_ptr<PreparedStatement>& entry = get_prepared_statement(request.statement_name);
+  recent_statements_.add_statement(entry);
+  portal->prepared = entry;
   const PreparedStatement& prepared = *portal->prepared;
   if (request.parameters.size() != prepared.parameter_types.size()) {
     sql::throw_error(sqlstate::kProtocolViolation,
