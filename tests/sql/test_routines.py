@@ -105,13 +105,8 @@ def test_timeout_ends_an_endless_loop(shared_cluster):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known differences from PostgreSQL")
 @pytest.mark.parametrize(
     "statement",
-    [
-        "BEGIN; SELECT count(*) FROM generate_series(1, 1000); SELECT clock_timestamp() > now()",
-        "DO $$ DECLARE a int; b int; BEGIN SELECT 5, 'x' INTO a, b; "
-        "EXCEPTION WHEN OTHERS THEN ASSERT a = 5; END $$",
-        "SELECT count(b) FROM (SELECT id AS a, id AS b FROM (VALUES (1)) v(id) GROUP BY a, ROLLUP (b)) s",
-    ],
-    ids=["clock_timestamp", "partial_into", "grouping_aliases"],
+    ["BEGIN; SELECT count(*) FROM generate_series(1, 1000); SELECT clock_timestamp() > now()"],
+    ids=["clock_timestamp"],
 )
 def test_known_difference(comparison, statement):
     comparison.compare_statement(statement)

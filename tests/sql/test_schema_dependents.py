@@ -5,6 +5,7 @@ RedoGuard refuses it with 0A000, PostgreSQL does not get it. The probes must the
 """
 
 import random
+import re
 
 from sql.comparison import UNSUPPORTED, run_simple_query
 
@@ -101,9 +102,9 @@ def run_scenario(comparison, generator):
             return False
         expected = run_simple_query(comparison.connections[1], statement.encode(), b"")
         history.append(statement)
-        # PostgreSQL changes no type under a view, and drops no key before the column that references it.
+        # PostgreSQL changes no type under a view, and drops no key before its foreign key.
         is_stricter = expected.sqlstate == UNSUPPORTED or (
-            expected.sqlstate == "2BP01" and "items_pkey, DROP COLUMN" in statement
+            expected.sqlstate == "2BP01" and re.search("items_pkey, DROP (COLUMN|.* original)", statement)
         )
         if is_stricter and actual.sqlstate is None:
             raise CatalogsDiverged

@@ -46,3 +46,18 @@ def test_old_snapshot_does_not_restart_a_sequence(shared_cluster, change):
             values += [reader.execute("SELECT nextval('numbers')").fetchone()[0] for _ in range(12)]
         migration.execute("DROP SEQUENCE IF EXISTS numbers")
     assert values == list(range(1, 14))
+
+
+@pytest.mark.parametrize("partitioning", ["", "PARTITION BY RANGE (id)"], ids=["plain", "partitioned"])
+def test_copy_checks_a_key_to_its_own_table_at_its_end(comparison, partitioning):
+    row_count = 40_000  # Several batches of a COPY, each of which refers to the next.
+    rows = b"".join(b"%d\t%d\n" % (index, row_count - 1 - index) for index in range(row_count))
+    comparison.run_setup(
+        "BEGIN",
+        f"CREATE TABLE sample (id int PRIMARY KEY, refund_of int REFERENCES sample) {partitioning}",
+        *["CREATE TABLE sample2 PARTITION OF sample DEFAULT"] * bool(partitioning),
+    )
+    assert comparison.compare_statement("COPY sample FROM STDIN", copy_data=rows).sqlstate is None
+    assert comparison.compare_statement("COPY sample FROM STDIN", copy_data=b"-1\t-9\n").sqlstate == "23503"
+    comparison.run_setup("ROLLBACK")
+    comparison.assert_no_difference(minimum_success_count=1)

@@ -71,6 +71,7 @@ bool CallSubmission::handle_result(CommitResult& result, bool has_read_scn) {
     const bool uses_values = has_status(result, ProgramStatus::kCompleted) ||
                              has_status(result, ProgramStatus::kStatementFailed) ||
                              has_status(result, ProgramStatus::kAborted);
+    if (report && uses_values) record_restarts(*report);
     if (report && has_status(result, ProgramStatus::kCompleted)) correct_current_values(*report);
     offer_.settle_values(report && uses_values ? &*report : nullptr);
     if (report && has_status(result, ProgramStatus::kCompleted)) {
@@ -84,11 +85,14 @@ bool CallSubmission::handle_result(CommitResult& result, bool has_read_scn) {
          handle_shortage(result.output, has_read_scn);
 }
 
-void CallSubmission::correct_current_values(const CallReport& report) {
+void CallSubmission::record_restarts(const CallReport& report) {
   for (const auto& [statement_index, restart] : report.restarts) {
     if (builder_.get_statements()[statement_index].action == StatementAction::kReport)
       lender_.record_restart(restart);
   }
+}
+
+void CallSubmission::correct_current_values(const CallReport& report) {
   const std::span<const PartialSequenceUse> partial_uses = report.partial_uses;
   std::map<uint64_t, std::optional<int64_t>> last_values;
   for (const PartialSequenceUse& use : partial_uses) last_values[use.sequence_id];

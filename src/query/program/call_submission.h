@@ -41,6 +41,7 @@ class CallSubmission {
   }
   [[nodiscard]] bool handle_shortage(ByteSpan output, bool has_read_scn);
   [[nodiscard]] bool supplement_values(uint32_t statement_index, const MissingSequence& missing);
+  void record_restarts(const CallReport& report);
   void correct_current_values(const CallReport& report);
 
   SequenceLender& lender_;

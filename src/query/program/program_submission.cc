@@ -43,6 +43,7 @@ class CheckedSequences final : public sql::SequenceSource {
   std::optional<int64_t> find_current_value(uint64_t sequence_id) override {
     return source_->find_current_value(sequence_id);
   }
+  uint64_t get_last_sequence_id() override { return source_->get_last_sequence_id(); }
   void record_restart(const sql::SequenceRestart& restart) override { source_->record_restart(restart); }
 
  private:

@@ -5,9 +5,10 @@
 namespace redoguard {
 
 int64_t RecordedSequences::take_next_value(uint64_t sequence_id, ByteSpan sequence) {
-  return last_value_.emplace(offer_.has_used_value(sequence_id)
-                                 ? offer_.take_next_value(sequence_id, sequence)
-                                 : answers_.take_next_value(sequence_id, sequence));
+  last_value_ = offer_.has_used_value(sequence_id) ? offer_.take_next_value(sequence_id, sequence)
+                                                   : answers_.take_next_value(sequence_id, sequence);
+  last_id_ = sequence_id;
+  return *last_value_;
 }
 
 std::optional<int64_t> RecordedSequences::find_current_value(uint64_t sequence_id) {
@@ -16,6 +17,10 @@ std::optional<int64_t> RecordedSequences::find_current_value(uint64_t sequence_i
   // An earlier statement may have taken a recorded value of another sequence last.
   if (sequence_id == 0) throw StatementStopped{ProgramStatus::kNeedsSession};
   return offer_.find_current_value(sequence_id);
+}
+
+uint64_t RecordedSequences::get_last_sequence_id() {
+  return last_value_ ? last_id_ : answers_.get_last_sequence_id();
 }
 
 void RecordedSequences::report_unused_values() {

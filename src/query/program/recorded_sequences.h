@@ -16,6 +16,7 @@ class RecordedSequences final : public sql::SequenceSource {
 
   int64_t take_next_value(uint64_t sequence_id, ByteSpan sequence) override;
   std::optional<int64_t> find_current_value(uint64_t sequence_id) override;
+  uint64_t get_last_sequence_id() override;
   void record_restart(const sql::SequenceRestart& restart) override { offer_.record_restart(restart); }
   // Tells `offer` which values remain. Call it if the statement has run to its end.
   void report_unused_values();
@@ -25,6 +26,7 @@ class RecordedSequences final : public sql::SequenceSource {
   CallServer& offer_;
   StatementSequences answers_{values_, &offer_};
   std::optional<int64_t> last_value_;
+  uint64_t last_id_ = 0;  // The sequence of `last_value_`.
 };
 
 }  // namespace redoguard

@@ -46,9 +46,14 @@ Bytes compute_result(const DecodedProgram& program, const RunContext& run) {
   if (program.header.lock_request.kind == ProgramKind::kReserveSequence) {
     const auto arguments = decode_arguments<SequenceArguments>(program);
     TreeStore store(run);
-    return encode_value(
-        sql::reserve_current_values(store, sql::decode_record<sql::NamedSequence>(arguments.sequence),
-                                    arguments.may_be_uncommitted, arguments.max_count, arguments.branch));
+    const auto sequence = sql::decode_record<sql::NamedSequence>(arguments.sequence);
+    if (arguments.skipped_value) {
+      sql::skip_sequence_values(store, sequence, arguments.may_be_uncommitted, *arguments.skipped_value,
+                                arguments.is_skipped_value_used, arguments.branch);
+      return {};
+    }
+    return encode_value(sql::reserve_current_values(store, sequence, arguments.may_be_uncommitted,
+                                                    arguments.max_count, arguments.branch));
   }
   if (program.header.lock_request.kind == ProgramKind::kEraseCounters) {
     for (const UsageKey& key : decode_arguments<std::vector<UsageKey>>(program))

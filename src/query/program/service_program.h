@@ -36,6 +36,9 @@ struct SequenceArguments {
   bool may_be_uncommitted = false;
   uint64_t max_count = 1;
   HistoryBranch branch;
+  // Instead of a reservation, the arguments of sql::skip_sequence_values.
+  std::optional<int64_t> skipped_value;
+  bool is_skipped_value_used = true;
 };
 
 [[nodiscard]] CommitRequest build_sequence_request(const SequenceArguments& arguments);

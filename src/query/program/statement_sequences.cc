@@ -8,6 +8,8 @@ namespace {
 // The ranges with this key hold the 2200H of a sequence: `first_value` is its identifier, `increment` the
 // next bytes of the message, and `count` is 1.
 constexpr uint64_t kFailureKey = 4;
+// Those with this key hold the answers of get_last_sequence_id.
+constexpr uint64_t kLastSequenceKey = 6;
 
 void record_failure(uint64_t sequence_id, std::string_view message, SequenceValues& values) {
   for (size_t offset = 0; offset < message.size(); offset += sizeof(int64_t)) {
@@ -105,7 +107,18 @@ int64_t StatementSequences::take_next_value(uint64_t sequence_id, ByteSpan seque
       throw;
     }
   };
-  return last_value_.emplace(take_answer(sequence_id, supply_answer).first_value);
+  last_value_ = take_answer(sequence_id, supply_answer).first_value;
+  last_id_ = sequence_id;
+  return *last_value_;
+}
+
+uint64_t StatementSequences::get_last_sequence_id() {
+  if (last_value_) return last_id_;
+  const auto supply_answer = [this] {
+    return sql::SequenceRange{kLastSequenceKey, static_cast<int64_t>(supplier_->get_last_sequence_id()), 0,
+                              1};
+  };
+  return static_cast<uint64_t>(take_answer(kLastSequenceKey, supply_answer).first_value);
 }
 
 uint64_t StatementSequences::get_taken_count(uint64_t sequence_id) const {

@@ -19,7 +19,8 @@ using SequenceValues = std::vector<sql::SequenceRange>;
 [[nodiscard]] uint64_t count_taken_values(const SequenceValues& values, uint64_t sequence_id);
 // The value of that sequence at `index`, which is below count_taken_values.
 [[nodiscard]] int64_t get_taken_value(const SequenceValues& values, uint64_t sequence_id, uint64_t index);
-// The identifier of a sequence is odd. The even keys stand for a current value, its presence, or an error.
+// The identifier of a sequence is odd. The even keys stand for a current value, its presence, its sequence,
+// or an error.
 [[nodiscard]] inline bool is_current_value(const sql::SequenceRange& range) {
   return range.sequence_id % 2 == 0;
 }
@@ -33,6 +34,7 @@ class StatementSequences final : public sql::SequenceSource {
 
   int64_t take_next_value(uint64_t sequence_id, ByteSpan sequence) override;
   std::optional<int64_t> find_current_value(uint64_t sequence_id) override;
+  uint64_t get_last_sequence_id() override;
   void record_restart(const sql::SequenceRestart& restart) override {
     if (supplier_ != nullptr) supplier_->record_restart(restart);
   }
@@ -66,6 +68,7 @@ class StatementSequences final : public sql::SequenceSource {
   uint64_t answer_count_ = 0;
   bool has_failure_ = false;
   std::optional<int64_t> last_value_;  // Of nextval.
+  uint64_t last_id_ = 0;               // The sequence of `last_value_`.
 };
 
 }  // namespace redoguard

@@ -79,6 +79,11 @@ std::optional<int64_t> CallServer::find_current_value(uint64_t sequence_id) {
   throw StatementStopped{ProgramStatus::kNeedsSession};
 }
 
+uint64_t CallServer::get_last_sequence_id() {
+  if (!may_use_values_ || !has_used_value(0)) throw StatementStopped{ProgramStatus::kNeedsSession};
+  return request_.sequences[report_.last_sequence_index].id;
+}
+
 int64_t CallServer::get_last_value(size_t sequence_index) const {
   return load_unaligned<int64_t>(request_.sequences[sequence_index].values.data() +
                                  (report_.used_value_counts[sequence_index] - 1) * sizeof(int64_t));

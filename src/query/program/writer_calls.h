@@ -78,6 +78,7 @@ class CallServer final : public sql::SequenceSource, RowObserver {
 
   int64_t take_next_value(uint64_t sequence_id, ByteSpan sequence) override;
   std::optional<int64_t> find_current_value(uint64_t sequence_id) override;
+  uint64_t get_last_sequence_id() override;
   void record_restart(const sql::SequenceRestart& restart) override {
     report_.restarts.push_back({statement_index_, restart});
   }

@@ -48,6 +48,12 @@ void SequenceAllocator::return_value(uint64_t sequence_id, ByteSpan sequence, ui
   ++block.values.count;
 }
 
+void SequenceAllocator::discard_values(uint64_t sequence_id) {
+  const std::lock_guard lock(mutex_);
+  const auto found = blocks_.find(sequence_id);
+  if (found != blocks_.end()) found->second.values.count = found->second.reserved_count = 0;
+}
+
 bool SequenceAllocator::is_busy(uint64_t sequence_id, ByteSpan sequence) {
   constexpr uint64_t kMinBusyValueCount = 16;
   const std::lock_guard lock(mutex_);

@@ -24,6 +24,8 @@ class SequenceAllocator : public std::enable_shared_from_this<SequenceAllocator>
                                                      uint64_t generation);
   // Undoes the take_value of the unused `value`, unless a later value has been taken. It is then a gap.
   void return_value(uint64_t sequence_id, ByteSpan sequence, uint64_t generation, int64_t value);
+  // Makes a gap of the remaining values.
+  void discard_values(uint64_t sequence_id);
   // Whether the values of another reservation would soon be used.
   [[nodiscard]] bool is_busy(uint64_t sequence_id, ByteSpan sequence);
   // Reserves values unless some remain. `callback` gets the result on any thread; other sessions may have

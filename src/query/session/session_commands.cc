@@ -139,7 +139,10 @@ void run_transaction_end(const sql::Statement& statement, SessionContext& contex
   const TransactionBlock block = coordinator.transaction.state.block;
   const bool is_commit = statement.kind == StatementKind::kCommit && block != TransactionBlock::kFailed;
   if (!(is_commit ? coordinator.commit_transaction() : coordinator.stop_deferring())) return;
-  if (!is_commit) coordinator.roll_back_transaction(TransactionBlock::kIdle);
+  if (!is_commit) {
+    coordinator.roll_back_transaction(TransactionBlock::kIdle);
+    context.sequences.skip_rolled_back_values(0);
+  }
   if (block == TransactionBlock::kImplicit) {
     context.append_warning(sqlstate::kNoActiveTransaction, "there is no transaction in progress");
   }

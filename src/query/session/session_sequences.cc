@@ -1,5 +1,7 @@
 #include "query/session/session_sequences.h"
 
+#include <map>
+
 #include "query/program/service_program.h"
 #include "query/session/errors.h"
 #include "query/session/session_context.h"
@@ -56,8 +58,45 @@ void SessionSequences::record_used_value(uint64_t sequence_id, ByteSpan sequence
 }
 
 void SessionSequences::record_restart(const sql::SequenceRestart& restart) {
+  restarts_.push_back({restart, savepoint_number_});
+  if (!restart.is_used) return;
   current_values_[restart.id] = restart.value;
   if (last_id_ == restart.previous_id) last_id_ = restart.id;
+}
+
+void SessionSequences::skip_rolled_back_values(uint64_t savepoint_number) {
+  // Consecutive restarts of one sequence have the effect of the last on the numbering before the first.
+  std::map<uint64_t, sql::SequenceRestart> restarts;  // By `previous_id`.
+  for (; !restarts_.empty() && restarts_.back().savepoint_number >= savepoint_number; restarts_.pop_back()) {
+    sql::SequenceRestart& restart = restarts_.back().restart;
+    if (const auto later = restarts.extract(restart.id)) {
+      restart.value = later.mapped().value;
+      restart.is_used = later.mapped().is_used;
+    } else if (const std::optional<int64_t> value = find_current_value(restart.id)) {
+      restart.value = *value;
+      restart.is_used = true;
+    }
+    if (restart.is_used) current_values_[restart.previous_id] = restart.value;
+    if (last_id_ == restart.id) last_id_ = restart.previous_id;
+    restarts.emplace(restart.previous_id, restart);
+  }
+  for (const auto& entry : restarts) {
+    if (const auto error = capture_statement_error([&] { skip_values(entry.second, savepoint_number != 0); }))
+      context_.append_warning(error->code,
+                              fmt::format("the rollback may have undone setval: {}", error->what()));
+  }
+}
+
+void SessionSequences::skip_values(const sql::SequenceRestart& restart, bool may_be_uncommitted) {
+  const CommitRequest request = build_sequence_request({.sequence = restart.previous_sequence,
+                                                        .may_be_uncommitted = may_be_uncommitted,
+                                                        .branch = context_.branch,
+                                                        .skipped_value = restart.value,
+                                                        .is_skipped_value_used = restart.is_used});
+  const auto result = context_.await_cancellable<CommitResult>(
+      [&](auto callback) { context_.environment.engine.submit_commit(request, std::move(callback)); });
+  context_.environment.sequence_allocator->discard_values(restart.previous_id);
+  if (!has_status(result, ProgramStatus::kCompleted)) check_reservation_result(result);
 }
 
 void SessionSequences::correct_current_value(uint64_t sequence_id, std::optional<int64_t> value) {

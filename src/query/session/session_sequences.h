@@ -18,6 +18,7 @@ class SessionSequences final : public SequenceLender {
 
   int64_t take_next_value(uint64_t sequence_id, ByteSpan sequence) override;
   std::optional<int64_t> find_current_value(uint64_t sequence_id) override;
+  uint64_t get_last_sequence_id() override { return last_id_; }
   void record_restart(const sql::SequenceRestart& restart) override;
   std::optional<BorrowedValue> borrow_value(uint64_t sequence_id, ByteSpan sequence,
                                             bool is_required) override;
@@ -29,6 +30,14 @@ class SessionSequences final : public SequenceLender {
 
   // The values that were taken before this call can no longer be returned. It is position 0.
   void end_round();
+  void start_transaction() {
+    restarts_.clear();
+    savepoint_number_ = 0;
+  }
+  void start_savepoint(uint64_t number) { savepoint_number_ = number; }
+  // Follows a rollback to the savepoint with that number, or with 0 of the transaction. No rollback undoes
+  // setval in PostgreSQL, so this skips the values up to each one that was set since. A failure is a warning.
+  void skip_rolled_back_values(uint64_t savepoint_number);
   // For DISCARD.
   void forget_current_values();
 
@@ -44,6 +53,12 @@ class SessionSequences final : public SequenceLender {
     uint64_t previous_last_id = 0;
   };
 
+  struct LoggedRestart {
+    sql::SequenceRestart restart;
+    uint64_t savepoint_number = 0;  // Of the last savepoint before it.
+  };
+
+  void skip_values(const sql::SequenceRestart& restart, bool may_be_uncommitted);
   std::optional<TakenValue> take_returned_value(uint64_t sequence_id, ByteSpan sequence);
   TakenValue allocate_value(uint64_t sequence_id, ByteSpan sequence);
   void record_value(uint64_t sequence_id, TakenValue value);
@@ -55,6 +70,8 @@ class SessionSequences final : public SequenceLender {
   std::vector<TakenRange> history_;
   size_t position_ = 0;                      // The earlier elements of `history_` do not grow.
   std::vector<TakenRange> returned_values_;  // The last one is used first.
+  std::vector<LoggedRestart> restarts_;      // Of the current transaction.
+  uint64_t savepoint_number_ = 0;
 };
 
 }  // namespace redoguard

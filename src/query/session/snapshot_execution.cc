@@ -402,8 +402,7 @@ void SnapshotExecution::transfer_copy_data(bool is_executed) {
     if (!is_done) program.reserve_parameters([this] { context_.yield_to_other_sessions(); });
     context_.yield_to_other_sessions();
     transaction_.charge_memory();
-    // A trigger must see the COPY as one statement.
-    if (is_executed && (is_done || (batch.size >= kCopyBatchSize && !plan_.calls_stored_function))) {
+    if (is_executed && (is_done || (batch.size >= kCopyBatchSize && sql::can_copy_in_batches(plan_)))) {
       result_row_count_ += execute_plan(program.get_parameters(batch), transaction_.snapshot.get_run());
       batch = {.offset = batch.offset + batch.size};
     }
@@ -567,5 +566,7 @@ int64_t SnapshotExecution::take_next_value(uint64_t sequence_id, ByteSpan sequen
 std::optional<int64_t> SnapshotExecution::find_current_value(uint64_t sequence_id) {
   return context_.sequences.find_current_value(sequence_id);
 }
+
+uint64_t SnapshotExecution::get_last_sequence_id() { return context_.sequences.get_last_sequence_id(); }
 
 }  // namespace redoguard

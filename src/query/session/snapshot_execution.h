@@ -88,6 +88,7 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions, sql::Sequen
   std::optional<sql::TimeZone> resolve_time_zone(std::string_view name) override;
   int64_t take_next_value(uint64_t sequence_id, ByteSpan sequence) override;
   std::optional<int64_t> find_current_value(uint64_t sequence_id) override;
+  uint64_t get_last_sequence_id() override;
   void record_restart(const sql::SequenceRestart& restart) override {
     context_.sequences.record_restart(restart);
   }

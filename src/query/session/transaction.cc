@@ -23,6 +23,7 @@ void Transaction::ensure_started() {
            .start_time = get_wall_time(),
            .monotonic_start_time = TimePoint::clock::now()};
   program.set_branch(context_.branch);
+  context_.sequences.start_transaction();
   context_.variables.refresh_time_zone(state.start_time);
 }
 
@@ -148,6 +149,7 @@ void Transaction::create_savepoint(std::string_view name) {
                 .is_read_only = state.is_read_only,
                 .restores_read_write_mode =
                     !state.is_read_only || (parent != nullptr && parent->restores_read_write_mode)});
+  context_.sequences.start_savepoint(last_savepoint_number);
 }
 
 SavepointPointer Transaction::get_savepoint(std::string_view name) const {
@@ -176,6 +178,7 @@ void Transaction::roll_back_to_savepoint(const SavepointPointer& savepoint) {
   state.has_write = savepoint->has_write;
   state.is_read_only = savepoint->is_read_only;
   state.savepoint = savepoint;
+  context_.sequences.skip_rolled_back_values(savepoint->number);
 }
 
 void Transaction::charge_memory(size_t additional_size) {

@@ -84,3 +84,4 @@ SELECT count(*), current_schema()::text FROM accounts
 SET search_path = script
 DROP OWNED BY keeper, clerk CASCADE
 DROP ROLE keeper, clerk
+unsupported: GRANT pg_monitor TO CURRENT_USER

@@ -78,3 +78,8 @@ BEGIN
 SELECT open_batch()
 COMMIT
 TABLE batches
+-- The targets before a failed conversion keep their new values.
+DO $$ DECLARE a int; b int; c int; BEGIN SELECT 5.2, 'x', 7 INTO a, b, c; EXCEPTION WHEN OTHERS THEN ASSERT a = 5 AND b IS NULL AND c IS NULL; END $$
+DO $$ DECLARE a int; b int; BEGIN EXECUTE $q$SELECT 5, 'x'$q$ INTO a, b; EXCEPTION WHEN OTHERS THEN ASSERT a = 5; END $$
+DO $$ DECLARE a int; b int; BEGIN FOR a, b IN VALUES (4, '1'), (5, 'x') LOOP END LOOP; EXCEPTION WHEN OTHERS THEN ASSERT a = 5 AND b = 1; END $$
+DO $$ DECLARE a bigint; b text; BEGIN SELECT 'pg_class'::regclass, 'x' INTO a, b; ASSERT a = 1259; EXCEPTION WHEN division_by_zero THEN END $$

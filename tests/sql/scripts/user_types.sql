@@ -71,3 +71,5 @@ SELECT * FROM d
 unsupported: ALTER TYPE mood RENAME VALUE 'ok' TO 'okay'
 unsupported: CREATE TYPE pair AS (a int, b int)
 unsupported: CREATE TABLE bad (address inet)
+CREATE TABLE row_source (id int)
+unsupported: SELECT NULL::row_source IS NULL

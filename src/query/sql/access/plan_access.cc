@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "query/sql/access/access_statements.h"
+#include "query/sql/types/record_codec.h"
 
 namespace redoguard::sql {
 namespace {
@@ -63,6 +64,19 @@ void authorize_plan(const PlanAccess& access, uint64_t catalog_version_id, RoleI
   if (role_id == kAdministratorRoleId)
     return access.allows_administrator.store(true, std::memory_order_relaxed);
   access.allowed_role_ids[role_id % access.allowed_role_ids.size()].store(role_id, std::memory_order_relaxed);
+}
+
+void authorize_sequence_read(TreeStore& store, uint64_t sequence_id, RoleId role_id) {
+  const RoleRights rights(store, role_id);
+  if (rights.is_superuser) return;
+  for (const CatalogObject& object : list_objects(store)) {
+    if (object.name.kind != ObjectKind::kSequence) continue;
+    const auto sequence = decode_record<SequenceDefinition>(object.definition);
+    if (sequence.id == sequence_id || sequence.previous_id == sequence_id)
+      return require_privilege(store, rights, {SecurableKind::kSequence, object.name.name},
+                               privilege::kUsage | privilege::kSelect);
+  }
+  throw_error(sqlstate::kObjectNotInPrerequisiteState, "lastval is not yet defined in this session");
 }
 
 void restrict_error_detail(SqlError& error, RoleId role_id, const RunContext& run) {

@@ -16,6 +16,7 @@
 
 namespace redoguard {
 struct RunContext;
+class TreeStore;
 }  // namespace redoguard
 
 namespace redoguard::sql {
@@ -66,6 +67,9 @@ struct PlanAccess {
 // Throws 42501 unless `role_id` may run the plan that has `access` and `catalog_version_id`.
 void authorize_plan(const PlanAccess& access, uint64_t catalog_version_id, RoleId role_id,
                     const RunContext& run);
+
+// For lastval. Throws 55000 if the sequence has been dropped.
+void authorize_sequence_read(TreeStore& store, uint64_t sequence_id, RoleId role_id);
 
 // Removes from the detail of `error` the values that `role_id` may not read.
 void restrict_error_detail(SqlError& error, RoleId role_id, const RunContext& run);

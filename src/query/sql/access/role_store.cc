@@ -16,6 +16,11 @@ constexpr ByteSpan kRoleNamePrefix("\0N", 2);
 Bytes make_role_key(RoleId id) { return Bytes(kRoleRowPrefix).append(get_object_bytes(id)); }
 Bytes make_role_name_key(std::string_view name) { return Bytes(kRoleNamePrefix).append(name); }
 
+constexpr auto kUnsupportedRoles = std::to_array<std::string_view>(
+    {"pg_checkpoint", "pg_database_owner", "pg_execute_server_program", "pg_monitor", "pg_read_all_settings",
+     "pg_read_all_stats", "pg_read_server_files", "pg_signal_backend", "pg_stat_scan_tables",
+     "pg_write_server_files"});
+
 std::vector<RoleRecord> list_predefined_roles() {
   return {{.id = kReadAllDataRoleId, .name = "pg_read_all_data"},
           {.id = kWriteAllDataRoleId, .name = "pg_write_all_data"}};
@@ -57,6 +62,8 @@ std::optional<RoleRecord> find_role_by_name(TreeStore& store, std::string_view n
 
 RoleRecord get_role_by_name(TreeStore& store, std::string_view name) {
   std::optional<RoleRecord> role = find_role_by_name(store, name);
+  if (!role && std::ranges::count(kUnsupportedRoles, name) > 0)
+    throw_unsupported(fmt::format("the predefined role {}", name));
   if (!role) throw_error(sqlstate::kUndefinedObject, R"(role "{}" does not exist)", name);
   return std::move(*role);
 }

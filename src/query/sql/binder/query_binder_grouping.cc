@@ -108,17 +108,9 @@ QueryBinder::GroupingSets QueryBinder::bind_grouping_item(const Node& node) {
   }
   if (node.node_case != PG_QUERY__NODE__NODE_GROUPING_SET) {
     const size_t target_index = resolve_target(node, "GROUP BY");
-    const Expression& target = query.targets[target_index];
     std::vector<GroupKey>& keys = query.grouping->keys;
-    const size_t index =
-        std::ranges::find_if(keys,
-                             [&](const GroupKey& key) {
-                               return key.target_index == target_index ||
-                                      (key.value.type == target.type && are_equivalent(key.value, target) &&
-                                       !has_random_call(target));
-                             }) -
-        keys.begin();
-    if (index == keys.size()) keys.push_back({copy_expression(target), target_index});
+    const size_t index = std::ranges::find(keys, target_index, &GroupKey::target_index) - keys.begin();
+    if (index == keys.size()) keys.push_back({copy_expression(query.targets[target_index]), target_index});
     return {{index}};
   }
   const PgQuery__GroupingSetKind kind = node.grouping_set->kind;
@@ -190,13 +182,16 @@ void QueryBinder::finish_grouping() {
       if (registers.contains(function.result_register))
         throw_unsupported("a set-returning function in GROUP BY");
     }
-    const bool is_plain = key.value.kind == ExpressionKind::kColumn &&
+    const bool is_repeated =
+        std::ranges::any_of(std::span(grouping.keys).first(index),
+                            [&](const GroupKey& other) { return is_matching_key(other, key.value); });
+    const bool is_plain = !is_repeated && key.value.kind == ExpressionKind::kColumn &&
                           std::cmp_greater_equal(key.value.integer, scope_->start_.register_count) &&
                           origins_[key.value.integer].type == key.value.type.id;
     key.result_register = is_plain ? key.value.integer : allocate_registers(1).begin;
     grouped_registers.insert(key.result_register);
-    // Equal volatile targets are different keys, and a set without a constant key has NULL for it.
-    if (has_random_call(key.value) || (key.value.is_immutable && grouping.sets.size() > 1))
+    // Equal targets are different keys, and a set without a constant key has NULL for it.
+    if (is_repeated || has_random_call(key.value) || (key.value.is_immutable && grouping.sets.size() > 1))
       query.targets[key.target_index] =
           make_reference(ExpressionKind::kColumn, key.value.type, key.result_register);
     if (std::ranges::all_of(grouping.sets,

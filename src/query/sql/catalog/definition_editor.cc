@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 namespace redoguard::sql {
 namespace {
@@ -41,10 +42,14 @@ CommandPhase get_command_phase(const PgQuery__AlterTableCmd& command) {
 }
 
 // The unique keys and the sequences, on which other objects can depend.
-size_t count_referable_parts(const TableDefinition& table) {
-  return (table.key_columns.empty() ? 0 : 1) +
-         std::ranges::count_if(table.indexes, &IndexDefinition::is_unique) +
-         table.list_owned_sequences().size();
+std::set<std::string> list_referable_parts(const TableDefinition& table) {
+  std::set<std::string> names;
+  if (!table.key_columns.empty()) names.insert(table.key_name);
+  for (const IndexDefinition& index : table.indexes) {
+    if (index.is_unique) names.insert(index.name);
+  }
+  for (std::string& name : table.list_owned_sequences()) names.insert(std::move(name));
+  return names;
 }
 
 std::string describe_command(const PgQuery__AlterTableCmd& command) {
@@ -98,12 +103,14 @@ std::optional<size_t> TableChange::find_new_index(size_t old_index) const {
   return source == sources.end() ? std::nullopt : std::optional<size_t>(source - sources.begin());
 }
 
-bool TableChange::keeps_unique_key(std::span<const size_t> columns) const {
-  TableDefinition kept{.partition_key = definition.partition_key};
-  if (!drops_primary_key) kept.key_columns = definition.key_columns;
-  std::ranges::copy_if(definition.indexes, std::back_inserter(kept.indexes),
-                       [](const IndexDefinition& index) { return index.tree != TreeId{}; });
-  return has_unique_key(kept, columns);
+bool TableChange::keeps_key(const TableDefinition& old_definition, const std::string& name) const {
+  const auto index = std::ranges::find(old_definition.indexes, name, &IndexDefinition::name);
+  if (index == old_definition.indexes.end()) return !drops_primary_key;
+  return std::ranges::count(definition.indexes, index->tree, &IndexDefinition::tree) > 0;
+}
+
+bool TableChange::cascades_from(const std::string& name) const {
+  return cascades && std::ranges::count(restricted_names, name) == 0;
 }
 
 bool TableChange::keeps_columns(const TableDefinition& old_definition) const {
@@ -192,17 +199,16 @@ void DefinitionEditor::alter_table(const PgQuery__AlterTableStmt& node) {
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(
       order, {}, [&](size_t index) { return get_command_phase(*node.cmds[index]->alter_table_cmd); });
-  bool has_restricted_drop = false;
   for (const size_t index : order) {
     const PgQuery__AlterTableCmd& command = *node.cmds[index]->alter_table_cmd;
     is_cascading_command_ = command.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE;
-    const size_t old_count = count_referable_parts(definition_);
+    change_.cascades |= is_cascading_command_;
+    const std::set<std::string> old_names = list_referable_parts(definition_);
     apply_command(command, index);
-    if (count_referable_parts(definition_) < old_count)
-      (is_cascading_command_ ? change_.cascades : has_restricted_drop) = true;
+    if (!is_cascading_command_)
+      std::ranges::set_difference(old_names, list_referable_parts(definition_),
+                                  std::back_inserter(change_.restricted_names));
   }
-  // The CASCADE of one command must not drop what depends on the target of another.
-  change_.cascades &= !has_restricted_drop;
 }
 
 void DefinitionEditor::apply_command(const PgQuery__AlterTableCmd& command, size_t command_index) {

@@ -11,8 +11,10 @@ namespace redoguard::sql {
 
 // Accepts the parameters that only tune PostgreSQL's storage, which have no effect.
 void check_storage_parameters(NodeList options);
-// Whether a table or an index has a unique key of exactly `columns`, to which a foreign key can refer.
-[[nodiscard]] bool has_unique_key(const TableDefinition& definition, std::span<const size_t> columns);
+// The names of the unique keys on which a foreign key to `columns` can depend. It depends on the oldest key
+// of exactly those columns, but the catalog does not record whether a primary key is older than an index.
+[[nodiscard]] std::vector<std::string> list_referenced_keys(const TableDefinition& definition,
+                                                            std::span<const size_t> columns);
 // Throws unless the columns of `key` have the key encodings of their parent columns.
 void check_foreign_key_types(const TableDefinition& child, const ForeignKey& key,
                              const TableDefinition& parent);
@@ -35,15 +37,17 @@ struct TableChange {
 
   // The index that a column of the old definition now has, or nullopt if it is dropped.
   [[nodiscard]] std::optional<size_t> find_new_index(size_t old_index) const;
-  // Whether a unique key of `columns` remains that the table had before.
-  [[nodiscard]] bool keeps_unique_key(std::span<const size_t> columns) const;
+  // Whether the primary key or the index of `old_definition` with `name` remains.
+  [[nodiscard]] bool keeps_key(const TableDefinition& old_definition, const std::string& name) const;
+  // Whether it may drop what depends on the key or the sequence with `name`.
+  [[nodiscard]] bool cascades_from(const std::string& name) const;
   // Whether each column of `old_definition` remains, with its name and its type.
   [[nodiscard]] bool keeps_columns(const TableDefinition& old_definition) const;
 
   TableDefinition definition;
   std::vector<ColumnSource> sources;     // One for each column.
   bool needs_rewrite = false;            // The rows must be copied to a new tree.
-  bool cascades = false;                 // It may drop what depends on its keys and sequences.
+  bool cascades = false;                 // One of its commands has CASCADE.
   std::vector<CatalogObject> sequences;  // New or changed.
   std::vector<SqlError> notices;         // For the client.
   bool is_recursive = true;              // False with ONLY.
@@ -53,6 +57,7 @@ struct TableChange {
   bool changes_owner = false;
   bool drops_primary_key = false;  // Also if it adds an equal one.
   std::vector<std::string> added_foreign_keys;
+  std::vector<std::string> restricted_names;  // Of the keys and sequences that it drops without CASCADE.
 };
 
 // Applies one CREATE TABLE, ALTER TABLE, ALTER INDEX, CREATE INDEX or CREATE TRIGGER to a definition, with

@@ -61,16 +61,21 @@ std::string choose_default_name(std::string_view table_name, std::string_view co
   }
 }
 
-bool has_unique_key(const TableDefinition& definition, std::span<const size_t> columns) {
+std::vector<std::string> list_referenced_keys(const TableDefinition& definition,
+                                              std::span<const size_t> columns) {
+  std::vector<std::string> names;
   const bool is_primary_key_invalid =
       definition.partition_key && definition.partition_key->is_primary_key_invalid;
-  return (!is_primary_key_invalid && std::ranges::is_permutation(definition.key_columns, columns)) ||
-         std::ranges::any_of(definition.indexes, [columns](const IndexDefinition& index) {
-           return index.is_unique && !index.is_invalid && index.expressions.empty() &&
-                  index.condition.text.empty() &&
-                  std::ranges::is_permutation(index.columns, make_index_columns(columns), {},
-                                              &IndexColumn::column_index, &IndexColumn::column_index);
-         });
+  if (!is_primary_key_invalid && std::ranges::is_permutation(definition.key_columns, columns))
+    names.push_back(definition.key_name);
+  const auto oldest_index = std::ranges::find_if(definition.indexes, [columns](const IndexDefinition& index) {
+    return index.is_unique && !index.is_invalid && index.expressions.empty() &&
+           index.condition.text.empty() &&
+           std::ranges::is_permutation(index.columns, make_index_columns(columns), {},
+                                       &IndexColumn::column_index, &IndexColumn::column_index);
+  });
+  if (oldest_index != definition.indexes.end()) names.push_back(oldest_index->name);
+  return names;
 }
 
 void check_foreign_key_types(const TableDefinition& child, const ForeignKey& key,
@@ -222,13 +227,14 @@ void DefinitionEditor::add_foreign_key(const DeclaredConstraint& constraint) {
   if (key.parent_columns.empty())
     throw_error(sqlstate::kUndefinedObject, "there is no primary key for referenced table \"{}\"",
                 parent_name.name);
-  if (!has_unique_key(parent, key.parent_columns) || key.columns.size() != key.parent_columns.size()) {
+  if (list_referenced_keys(parent, key.parent_columns).empty() ||
+      key.columns.size() != key.parent_columns.size()) {
     throw_error(sqlstate::kInvalidForeignKey,
                 "there is no unique constraint matching given keys for referenced table \"{}\"",
                 parent_name.name);
   }
   if (!is_own_table && other.pending_change &&
-      !has_unique_key(other.pending_change->definition, key.parent_columns))
+      list_referenced_keys(other.pending_change->definition, key.parent_columns).empty())
     throw_pending_change(parent.name);
   if (size_t number = 0; key.name.empty()) {
     key.name = choose_default_name(own_name.name, join_column_names(list_column_names(key.columns)), "fkey",

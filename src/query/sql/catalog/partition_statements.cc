@@ -414,7 +414,7 @@ void change_partitions(SchemaStatement& statement, const TableDefinition& old_pa
         record->definition.columns.size() != old_parent.columns.size())
       continue;
     TableChange partition_change = follow_parent_change(record->definition, old_parent, change, statement);
-    partition_change.cascades = change.cascades;
+    partition_change.cascades = change.cascades_from(old_parent.key_name);
     partition_change.drops_primary_key |=
         change.drops_primary_key && record->definition.partition->has_inherited_primary_key;
     // A key to the parent reads all partitions, so they must all have their new columns first.

@@ -266,11 +266,13 @@ uint64_t execute_schema_statement(TreeStore& store, std::string_view text, Execu
 void assign_sequence(TreeStore& store, const SequenceAssignment& assignment, ExecutionContext& context) {
   SchemaStatement statement(store, "", context);
   CatalogObject sequence = *statement.find_object(ObjectKind::kSequence, assignment.name);
+  const NamedSequence previous{decode_record<SequenceDefinition>(sequence.definition), sequence.name.name};
   restart_sequence(sequence, assignment.value, assignment.is_used, statement.seed);
   store_object(store, sequence);
-  if (assignment.is_used && context.sequences != nullptr) {
-    const auto definition = decode_record<SequenceDefinition>(sequence.definition);
-    context.sequences->record_restart({definition.previous_id, definition.id, assignment.value});
+  if (context.sequences != nullptr) {
+    context.sequences->record_restart({previous.definition.id,
+                                       decode_record<SequenceDefinition>(sequence.definition).id,
+                                       assignment.value, assignment.is_used, encode_record(previous)});
   }
   const std::string name =
       format_identifier(sequence.name.name.schema) + '.' + format_identifier(sequence.name.name.name);

@@ -141,4 +141,18 @@ SequenceReservation reserve_current_values(TreeStore& store, const NamedSequence
   }
 }
 
+void skip_sequence_values(TreeStore& store, const NamedSequence& sequence, bool may_be_uncommitted,
+                          int64_t value, bool is_used, const HistoryBranch& branch) {
+  const std::optional<NamedSequence> committed = find_committed_sequence(store, sequence);
+  if (!committed && !may_be_uncommitted) return;
+  const SequenceDefinition& definition = committed ? committed->definition : sequence.definition;
+  SequenceState state = find_remaining_positions(store, definition, branch).state;
+  const bool is_ahead =
+      value == state.value ? is_used && !state.is_used : (value > state.value) == (definition.increment > 0);
+  if (!is_ahead || value < definition.minimum || value > definition.maximum) return;
+  state.value = value;
+  state.is_used = is_used;
+  put_derived_row(store, make_state_key(definition.id), encode_record(state));
+}
+
 }  // namespace redoguard::sql

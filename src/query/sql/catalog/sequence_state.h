@@ -41,4 +41,10 @@ struct SequenceReservation {
                                                          bool may_be_uncommitted, uint64_t max_count,
                                                          const HistoryBranch& branch);
 
+// For a call of setval that has been rolled back: skips the values before `value`, and with `is_used` that
+// one too. It never moves the state back. Without `may_be_uncommitted`, it ignores a sequence that has been
+// replaced.
+void skip_sequence_values(TreeStore& store, const NamedSequence& sequence, bool may_be_uncommitted,
+                          int64_t value, bool is_used, const HistoryBranch& branch);
+
 }  // namespace redoguard::sql

@@ -99,16 +99,31 @@ std::optional<ChangeProgress> verify_rows(SchemaStatement& statement, const Tabl
   return std::nullopt;
 }
 
-// Returns false if `key` has lost its parent key and the statement cascades. `key` has the new column
-// indexes.
-bool keeps_foreign_key(const TableDefinition& child, const ForeignKey& key, const TableChange& parent) {
-  if (!parent.keeps_unique_key(key.parent_columns)) {
-    if (parent.cascades) return false;
-    throw SqlError(sqlstate::kDependentObjectsStillExist,
-                   fmt::format("cannot drop a key of table {} because other objects depend on it",
-                               parent.definition.name),
-                   fmt::format("constraint {} on table {} depends on it", key.name, child.name));
+// Whether `change` of `parent` drops the foreign key `key` of `child`, which has the old column indexes.
+// Throws 2BP01 if that needs a CASCADE.
+bool drops_foreign_key(const TableDefinition& child, const ForeignKey& key, const TableDefinition& parent,
+                       const TableChange& change) {
+  std::vector<std::string> dropped_names = list_referenced_keys(parent, key.parent_columns);
+  const bool has_remaining_key = std::erase_if(dropped_names, [&](const std::string& name) {
+                                   return change.keeps_key(parent, name);
+                                 }) > 0;
+  const bool cascades = change.cascades && std::ranges::all_of(dropped_names, [&](const std::string& name) {
+                          return change.cascades_from(name);
+                        });
+  if (has_remaining_key && cascades && !dropped_names.empty()) {
+    throw_unsupported(fmt::format(
+        "CASCADE for only one of a primary key and an equal unique key, to which the foreign key {} refers",
+        key.name));
   }
+  if (has_remaining_key || cascades) return !has_remaining_key;
+  throw SqlError(sqlstate::kDependentObjectsStillExist,
+                 fmt::format("cannot drop a key of table {} because other objects depend on it", parent.name),
+                 fmt::format("constraint {} on table {} depends on it", key.name, child.name));
+}
+
+// `key` has the new column indexes.
+void check_referenced_columns(const TableDefinition& child, const ForeignKey& key,
+                              const TableChange& parent) {
   check_foreign_key_types(child, key, parent.definition);
   for (const size_t index : key.parent_columns) {
     const TableChange::ColumnSource& source = parent.sources[index];
@@ -117,15 +132,16 @@ bool keeps_foreign_key(const TableDefinition& child, const ForeignKey& key, cons
       throw_unsupported("a conversion of the values that a foreign key refers to");
     }
   }
-  return true;
 }
 
 // Throws 55P03 if `change` of `parent` affects a foreign key in either definition of `child`.
 void check_pending_child(const TableRecord& child, const TableDefinition& parent, const TableChange& change) {
+  const auto is_kept = [&](const std::string& name) { return change.keeps_key(parent, name); };
   for (const TableDefinition* definition : list_definitions(child)) {
     for (const ForeignKey& key : definition->foreign_keys) {
       if (key.parent_table == parent.name &&
-          (change.needs_rewrite || !change.keeps_unique_key(key.parent_columns)))
+          (change.needs_rewrite ||
+           !std::ranges::all_of(list_referenced_keys(parent, key.parent_columns), is_kept)))
         throw_pending_change(child.definition.name);
     }
   }
@@ -136,7 +152,14 @@ bool update_foreign_keys(TreeStore& store, const TableDefinition& current, Table
   TableDefinition& definition = change.definition;
   std::erase_if(definition.foreign_keys, [&](const ForeignKey& key) {
     if (std::ranges::count(change.added_foreign_keys, key.name) > 0) return false;
-    if (key.parent_table == current.name) return !keeps_foreign_key(definition, key, change);
+    if (key.parent_table == current.name) {
+      // A renamed one is not found, and its statement drops nothing.
+      const auto old_key = std::ranges::find(current.foreign_keys, key.name, &ForeignKey::name);
+      if (old_key != current.foreign_keys.end() && drops_foreign_key(current, *old_key, current, change))
+        return true;
+      check_referenced_columns(definition, key, change);
+      return false;
+    }
     if (const auto parent = change.needs_rewrite ? find_table_record(store, key.parent_table) : std::nullopt)
       check_foreign_key_types(definition, key, parent->definition);
     return false;
@@ -153,8 +176,9 @@ bool update_foreign_keys(TreeStore& store, const TableDefinition& current, Table
     std::vector<ForeignKey> keys;
     for (ForeignKey key : child->definition.foreign_keys) {
       if (key.parent_table == current.name && key.parent_constraint.empty()) {
-        for (size_t& index : key.parent_columns) index = change.find_new_index(index).value_or(SIZE_MAX);
-        if (!keeps_foreign_key(child->definition, key, change)) continue;
+        if (drops_foreign_key(child->definition, key, current, change)) continue;
+        for (size_t& index : key.parent_columns) index = change.find_new_index(index).value();
+        check_referenced_columns(child->definition, key, change);
       }
       keys.push_back(std::move(key));
     }
@@ -171,7 +195,7 @@ void check_dependent_objects(SchemaStatement& statement, const TableDefinition& 
   const ObjectName table = current.get_object_name();
   if (!change.keeps_columns(current))
     check_no_dependent_objects(statement.store, table, "dropping, renaming or changing the type of a column");
-  if (change.drops_primary_key) drop_grouped_views(statement, table, change.cascades);
+  if (change.drops_primary_key) drop_grouped_views(statement, table, change.cascades_from(current.key_name));
 }
 
 void update_column_grants(TreeStore& store, const TableDefinition& current, const TableChange& change) {
@@ -327,7 +351,8 @@ uint64_t apply_table_change(SchemaStatement& statement, const TableRecord& old_r
   replace_table_record(store, &stored_record, std::move(record));
   for (const CatalogObject& sequence : change.sequences) store_object(store, sequence);
   if (parent_change) change_partitions(statement, current, *parent_change);
-  drop_objects(statement, released_sequences, change.cascades);
+  for (const ObjectName& name : released_sequences)
+    drop_objects(statement, {name}, change.cascades_from(name.name.name));
   return change_id;
 }
 

@@ -29,6 +29,9 @@ class CopyParser {
 };
 
 [[nodiscard]] bool is_binary_copy(const Plan& plan);
+// False if a trigger, or a foreign key to the same table, must see all rows of the COPY FROM as one
+// statement.
+[[nodiscard]] bool can_copy_in_batches(const Plan& plan);
 // Appends the header line of a COPY TO, or nothing if the statement has no HEADER option.
 void append_copy_header(const Plan& plan, Bytes& output);
 // Appends one field of a COPY TO and the delimiter before it. A line feed ends the row.

@@ -410,6 +410,16 @@ class CopyParser::Implementation {
   uint64_t row_count_ = 0;
 };
 
+bool can_copy_in_batches(const Plan& plan) {
+  const Table& table = *plan.body->tables[0].table;
+  const auto is_own_table = [&table](const std::string& name) {
+    return name == table.name || (table.partition && name == table.partition->parent_table);
+  };
+  // A partition can have a foreign key of its own to its parent.
+  return !plan.calls_stored_function && !(table.partition_key && !table.referencing_tables.empty()) &&
+         std::ranges::none_of(table.foreign_keys, is_own_table, &ForeignKey::parent_table);
+}
+
 CopyParser::CopyParser(PlanPointer plan, TimeZone time_zone)
     : implementation_(std::make_unique<Implementation>(std::move(plan), time_zone)) {}
 CopyParser::~CopyParser() = default;

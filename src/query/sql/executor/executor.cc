@@ -281,17 +281,28 @@ uint64_t Executor::complete_statement(const Plan& plan, const RunContext& run, E
     if (!buffers_->references.is_empty()) buffers_->references.take_events();  // Of a failed statement.
     const absl::Cleanup release_triggers = [this] { buffers_->triggers.reset(); };
     const uint64_t row_count = run_plan();
-    if (!buffers_->references.is_empty()) {
-      enforce_references(run, context, invocation,
-                         [&plan](ReferenceEnforcer& enforcer) { enforcer.process_events(plan); });
-    }
-    if (buffers_->triggers != nullptr) {
-      Execution execution(plan, *buffers_, context, &run);
-      invocation.apply_to(execution);
-      fire_queued_triggers(execution);
-    }
+    if (!buffers_->references.is_empty() || buffers_->triggers != nullptr)
+      process_queued_events(plan, run, context, invocation);
     if (!buffers_->used_partitions.empty()) buffers_->used_partitions.clear();
     return row_count;
+  });
+}
+
+// As in PostgreSQL, what a referential action queues follows all that is queued by then.
+void Executor::process_queued_events(const Plan& plan, const RunContext& run, ExecutionContext& context,
+                                     Invocation invocation) {
+  const auto has_triggers = [this] {
+    return buffers_->triggers != nullptr && buffers_->triggers->calls != nullptr;
+  };
+  enforce_references(run, context, invocation, [&](ReferenceEnforcer& enforcer) {
+    while (!buffers_->references.is_empty() || has_triggers()) {
+      const uint64_t event_count = buffers_->references.get_added_count();
+      if (has_triggers()) {
+        fire_queued_triggers(plan, *buffers_, context, run, enforcer,
+                             [invocation](Execution& execution) { invocation.apply_to(execution); });
+      }
+      enforcer.process_events(plan, event_count);
+    }
   });
 }
 

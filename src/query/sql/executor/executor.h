@@ -84,6 +84,9 @@ class Executor {
                          ExecutionContext& context, Invocation invocation, RowSink& sink);
   void enforce_references(const RunContext& run, ExecutionContext& context, Invocation invocation,
                           absl::FunctionRef<void(ReferenceEnforcer&)> use_enforcer);
+  // The checks and actions of foreign keys, and the AFTER triggers, that `plan` has left.
+  void process_queued_events(const Plan& plan, const RunContext& run, ExecutionContext& context,
+                             Invocation invocation);
   // Every statement of a client or a routine passes through here. Those that enforce a foreign key do not.
   template <typename RunStatement>
   uint64_t run_authorized(const Plan& plan, const RunContext& run, ExecutionContext& context,

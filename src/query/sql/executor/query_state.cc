@@ -1,5 +1,6 @@
 #include "query/sql/executor/query_state.h"
 
+#include "query/sql/access/plan_access.h"
 #include "query/sql/executor/advisory_locks.h"
 #include "query/sql/executor/hidden_changes.h"
 #include "query/sql/executor/shared_rows.h"
@@ -110,6 +111,14 @@ Value QueryState::evaluate_external(const Expression& expression, const Evaluato
   if (expression.bytes == kAdvisoryLockMarker) return take_advisory_lock(execution_, expression, arguments);
   SystemExecution system_execution = make_system_execution(evaluator.arena);
   return execution_.body.system_operations[expression.integer](system_execution, arguments);
+}
+
+void QueryState::authorize_last_value() {
+  if (execution_.role_id == kAdministratorRoleId) return;
+  const uint64_t sequence_id = execution_.context.sequences->get_last_sequence_id();
+  if (sequence_id == authorized_sequence_id_) return;
+  authorize_sequence_read(execution_.buffers.store, sequence_id, execution_.role_id);
+  authorized_sequence_id_ = sequence_id;
 }
 
 void run_stored_call(Execution& execution, const Expression& call, const Evaluator& evaluator,

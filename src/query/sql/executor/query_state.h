@@ -114,6 +114,7 @@ class QueryState final : ExternalEvaluator {
   };
 
   Value evaluate_external(const Expression& expression, const Evaluator& evaluator) override;
+  void authorize_last_value() override;
 
   Execution& execution_;
   std::vector<std::unique_ptr<OpenPartition>> partitions_;
@@ -122,6 +123,7 @@ class QueryState final : ExternalEvaluator {
   absl::InlinedVector<std::unique_ptr<ChangedRows>, 2> changed_rows_;
   absl::InlinedVector<std::unique_ptr<OperatorState>, 8> states_;
   size_t frame_count_ = 0;  // Of the ExecutionBuffers::frames in use.
+  uint64_t authorized_sequence_id_ = 0;
   std::optional<WorkMemory> schema_memory_;
   std::optional<SystemSchema> schema_;
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "query/sql/catalog/catalog.h"
-#include "query/sql/table/partition_bounds.h"
 #include "query/sql/types/text.h"
 #include "query/sql/types/value_codec.h"
 
@@ -92,20 +91,22 @@ ReferenceEnforcer::KeyValues ReferenceEnforcer::decode_key(const Reference& refe
   return {table, columns, decode_columns(table, columns, check.values)};
 }
 
-void ReferenceEnforcer::process_events(const Plan& statement_plan) {
+void ReferenceEnforcer::process_events(const Plan& statement_plan, uint64_t end_count) {
   search_path_prefix_ = statement_plan.body->search_path_prefix;
-  is_copy_ = statement_plan.kind == StatementKind::kCopyFrom;
-  while (!buffers_.references.is_empty()) {
-    for (const ReferenceEvent& event : buffers_.references.take_events()) {
-      if (context_.session != nullptr) context_.session->check_for_interrupt();
-      if (event.key == nullptr) {
-        process_parent_change(event);
-      } else if (const Table* parent = find_table(event.key->parent_table)) {
-        const std::vector<size_t>& columns = event.key->columns;
-        check_key({*event.table, *event.key, *parent},
-                  {*event.table, columns, decode_columns(*event.table, columns, event.new_values)}, false,
-                  true);
-      }
+  for (; processed_count_ < end_count; ++processed_count_) {
+    if (next_event_index_ == events_.size()) {
+      events_ = buffers_.references.take_events();
+      next_event_index_ = 0;
+    }
+    const ReferenceEvent& event = events_[next_event_index_++];
+    if (context_.session != nullptr) context_.session->check_for_interrupt();
+    if (event.key == nullptr) {
+      process_parent_change(event);
+    } else if (const Table* parent = find_table(event.key->parent_table)) {
+      const std::vector<size_t>& columns = event.key->columns;
+      check_key({*event.table, *event.key, *parent},
+                {*event.table, columns, decode_columns(*event.table, columns, event.new_values)}, false,
+                true);
     }
   }
 }
@@ -192,11 +193,8 @@ void ReferenceEnforcer::check_key(const Reference& reference, const KeyValues& k
                                   bool can_defer) {
   if (!lacks_parent_row(reference, key)) return;
   if (!modes_) modes_ = ConstraintModes::decode_modes(context_.constraint_modes);
-  // A later batch of a COPY may have the parent row.
-  const bool is_deferred = modes_->is_key_deferred(reference.child, reference.key) ||
-                           (is_copy_ && (reference.child.name == reference.parent.name ||
-                                         are_parent_and_partition(reference.child, reference.parent)));
-  if (!can_defer || !is_deferred) return require_no_child(reference, key, is_parent_change);
+  if (!can_defer || !modes_->is_key_deferred(reference.child, reference.key))
+    return require_no_child(reference, key, is_parent_change);
   if (context_.deferred_checks == nullptr) return;
   context_.deferred_checks->push_back({reference.child.name, reference.key.name, reference.child.tree,
                                        reference.parent.tree, reference.key.columns,

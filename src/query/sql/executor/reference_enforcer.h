@@ -19,8 +19,10 @@ class ReferenceEnforcer {
   ReferenceEnforcer(ExecutionBuffers& buffers, const RunContext& run, ExecutionContext& context,
                     StatementRunner run_statement);
 
-  // Also those that the referential actions add. `statement_plan` has caused the first events.
-  void process_events(const Plan& statement_plan);
+  // Of the events of the queue, counted as by ReferenceQueue::get_added_count.
+  [[nodiscard]] uint64_t get_processed_count() const { return processed_count_; }
+  // Continues until get_processed_count reaches `end_count`. `statement_plan` has caused the first events.
+  void process_events(const Plan& statement_plan, uint64_t end_count);
   // With `can_defer`, a violated key that is still deferred returns to ExecutionContext::deferred_checks.
   void run_deferred_check(const DeferredCheck& check, bool can_defer);
   // Sets DeferredCheck::last_violation, before a schema change.
@@ -62,7 +64,9 @@ class ReferenceEnforcer {
   ExecutionContext& context_;
   StatementRunner run_statement_;
   std::string_view search_path_prefix_;
-  bool is_copy_ = false;
+  uint64_t processed_count_ = buffers_.references.get_taken_count();
+  std::vector<ReferenceEvent> events_;  // The last ones that it has taken from the queue.
+  size_t next_event_index_ = 0;
   std::optional<ConstraintModes> modes_;  // Decoded at the first missing parent row.
   std::vector<std::shared_ptr<const Table>> tables_;
   std::optional<absl::flat_hash_map<uint64_t, std::string>> table_names_;  // By the stamp of the tree.

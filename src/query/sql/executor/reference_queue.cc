@@ -40,6 +40,7 @@ void ReferenceQueue::add_event(ReferenceEvent event) {
 std::vector<ReferenceEvent> ReferenceQueue::take_events() {
   queued_keys_.clear();
   memory_size_ = 0;
+  taken_count_ += events_.size();
   return std::exchange(events_, {});
 }
 

@@ -24,6 +24,9 @@ class ReferenceQueue {
   // Only the part for the foreign keys that reference `table`, which has referenced columns.
   void record_parent_change(const Table& table, const Value* old_row, const Value* new_row);
   [[nodiscard]] bool is_empty() const { return events_.empty(); }
+  // These two count since its creation.
+  [[nodiscard]] uint64_t get_taken_count() const { return taken_count_; }
+  [[nodiscard]] uint64_t get_added_count() const { return taken_count_ + events_.size(); }
   std::vector<ReferenceEvent> take_events();
 
  private:
@@ -32,6 +35,7 @@ class ReferenceQueue {
   std::vector<ReferenceEvent> events_;
   absl::flat_hash_set<std::pair<const ForeignKey*, Bytes>> queued_keys_;  // Only in a long queue.
   size_t memory_size_ = 0;
+  uint64_t taken_count_ = 0;
 };
 
 }  // namespace redoguard::sql

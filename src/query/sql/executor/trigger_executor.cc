@@ -4,6 +4,7 @@
 
 #include "query/sql/catalog/schema_statement.h"
 #include "query/sql/executor/query_state.h"
+#include "query/sql/executor/reference_enforcer.h"
 #include "query/sql/routine/routine_frame.h"
 #include "query/sql/types/computation.h"
 #include "query/tree/annotation.h"
@@ -16,6 +17,23 @@ struct QueuedCall {
   const Table* table;
   const PlannedTrigger* planned;
   uint64_t event;
+  uint64_t event_count;  // Of the events of the ReferenceQueue that precede it.
+};
+
+// PostgreSQL enforces foreign keys by triggers with this prefix, and fires those of a row in the order of
+// their names.
+constexpr std::string_view kForeignKeyTriggerPrefix = "RI_ConstraintTrigger_";
+
+// The state in which AFTER triggers run.
+struct TriggerExecution {
+  TriggerExecution(const Plan& plan, ExecutionBuffers& buffers, ExecutionContext& context,
+                   const RunContext& run)
+      : execution(plan, buffers, context, &run) {
+    execution.has_finished_writes = true;
+  }
+
+  Execution execution;
+  QueryState state{execution};
 };
 
 TriggerQueue& get_trigger_queue(Execution& execution) {
@@ -55,14 +73,19 @@ void fire_trigger(Execution& execution, const PlannedTrigger& planned, const Tri
 
 void ignore_trigger_result(std::span<const Value> /*values*/) {}
 
-void queue_trigger(Execution& execution, const PlannedTrigger& planned, const TriggerCall& call) {
-  Bytes encoding(get_object_bytes(QueuedCall{&call.table, &planned, call.event}));
+void queue_trigger(Execution& execution, const PlannedTrigger& planned, const TriggerCall& call,
+                   uint64_t event_count) {
+  Bytes encoding(get_object_bytes(QueuedCall{&call.table, &planned, call.event, event_count}));
   for (const Value* row : {call.old_row, call.new_row}) {
     for (size_t index = 0; row != nullptr && index < call.table.columns.size(); ++index)
       append_row_value(execution, load_value_bytes(row[index]), encoding);
   }
   TriggerQueue& queue = get_trigger_queue(execution);
-  queue.calls.add_row(encoding);
+  if (queue.calls == nullptr) {
+    queue.calls = std::make_unique<RowSpool>("the AFTER triggers of a statement");
+    queue.first_event_count = event_count;
+  }
+  queue.calls->add_row(encoding);
   ++queue.call_count;
 }
 
@@ -81,7 +104,7 @@ void run_statement_triggers(Execution& execution, const WriteTarget& target, boo
       const bool is_first =
           queue.statement_calls.insert_or_assign(make_statement_key(call), queue.call_count).second;
       if (!is_before) {
-        queue_trigger(execution, planned, call);
+        queue_trigger(execution, planned, call, execution.buffers.references.get_added_count());
       } else if (is_first) {
         fire_trigger(execution, planned, call, ignore_trigger_result);
       }
@@ -141,11 +164,15 @@ bool fire_before_row_triggers(Execution& execution, const WriteTarget& target, c
 }
 
 void queue_after_row_triggers(Execution& execution, const WriteTarget& target, const Value* old_row,
-                              const Value* new_row) {
+                              const Value* new_row, uint64_t earlier_event_count) {
   for (const PlannedTrigger& planned : target.triggers) {
     const TriggerCall call{*target.table, *planned.trigger, get_row_event(old_row, new_row), old_row,
                            new_row};
-    if (is_trigger_due(execution, planned, call, false, true)) queue_trigger(execution, planned, call);
+    if (!is_trigger_due(execution, planned, call, false, true)) continue;
+    queue_trigger(execution, planned, call,
+                  call.trigger.name < kForeignKeyTriggerPrefix
+                      ? earlier_event_count
+                      : execution.buffers.references.get_added_count());
   }
 }
 
@@ -176,16 +203,26 @@ uint64_t execute_truncation(Execution& execution, std::string_view text) {
   return 0;
 }
 
-void fire_queued_triggers(Execution& execution) {
-  TriggerQueue& queue = *execution.buffers.triggers;
-  execution.has_finished_writes = true;
-  const QueryState state(execution);
-  uint64_t next_index = 0;
+void fire_queued_triggers(const Plan& plan, ExecutionBuffers& buffers, ExecutionContext& context,
+                          const RunContext& run, ReferenceEnforcer& enforcer,
+                          absl::FunctionRef<void(Execution&)> prepare_execution) {
+  TriggerQueue& queue = *buffers.triggers;
+  const std::unique_ptr<RowSpool> calls = std::move(queue.calls);
+  std::optional<TriggerExecution> current;
+  // The statements of the enforcer use the same buffers.
+  const auto process_events = [&](uint64_t end_count) {
+    current.reset();
+    enforcer.process_events(plan, end_count);
+    prepare_execution(current.emplace(plan, buffers, context, run).execution);
+  };
+  process_events(queue.first_event_count);
   std::vector<Value> values;
-  queue.calls.visit_rows([&](ByteSpan encoding) {
-    execution.start_row();
+  calls->visit_rows([&](ByteSpan encoding) {
     const auto queued = load_unaligned<QueuedCall>(take_bytes(encoding, sizeof(QueuedCall)).data());
-    const uint64_t call_index = next_index++;
+    if (enforcer.get_processed_count() < queued.event_count) process_events(queued.event_count);
+    Execution& execution = current->execution;
+    execution.start_row();
+    const uint64_t call_index = queue.fired_count++;
     values.clear();
     while (!encoding.empty()) values.push_back(take_row_value(encoding, *execution.row_arena));
     TriggerCall call{*queued.table, *queued.planned->trigger, static_cast<TriggerEvent>(queued.event)};

@@ -126,13 +126,14 @@ class RowWriter {
     record_previous_row(key, nullptr, RowMovement::kNone);
     record_affected_key(insert, key);
     if (!row.index_entries.empty()) insert_entries(row.index_entries, key, stored_value);
+    const uint64_t event_count = buffers_.references.get_added_count();
     if (!table_.foreign_keys.empty()) {
       load_row(key, stored_value);
       buffers_.references.record_change(table_, nullptr, row_);
     }
     if (!target_.triggers.empty()) {
       load_row(key, stored_value);
-      queue_after_row_triggers(execution_, target_, nullptr, row_);
+      queue_after_row_triggers(execution_, target_, nullptr, row_, event_count);
     }
     finish_row(key, stored_value);
   }
@@ -177,8 +178,9 @@ class RowWriter {
       check_not_null(table_, new_row, index);
     for (const size_t index : update.check_indexes)
       check_constraint(execution_, table_, new_row, table_.checks[index]);
+    const uint64_t event_count = buffers_.references.get_added_count();
     if (update.affects_references) buffers_.references.record_change(table_, row_, new_row);
-    if (has_triggers) queue_after_row_triggers(execution_, target_, row_, new_row);
+    if (has_triggers) queue_after_row_triggers(execution_, target_, row_, new_row, event_count);
     if (update.assigns_key) encode_row_key(table_, new_row, buffers_.new_key);
     const ByteSpan old_key = key;
     if (!update.indexes.empty()) encode_changed_entries(update, old_key);
@@ -210,13 +212,13 @@ class RowWriter {
   }
 
   void delete_row(ByteSpan key) {
-    if (!target_.triggers.empty()) {
-      if (!fire_before_triggers(key, nullptr))
-        return execution_.record_row_lock(table_, key, LockStrength::kUpdate);
-      queue_after_row_triggers(execution_, target_, row_, nullptr);
-    }
-    if (target_.returns_rows) emit_loaded_row();
+    const bool has_triggers = !target_.triggers.empty();
+    if (has_triggers && !fire_before_triggers(key, nullptr))
+      return execution_.record_row_lock(table_, key, LockStrength::kUpdate);
+    const uint64_t event_count = buffers_.references.get_added_count();
     if (!table_.referenced_columns.empty()) buffers_.references.record_change(table_, row_, nullptr);
+    if (has_triggers) queue_after_row_triggers(execution_, target_, row_, nullptr, event_count);
+    if (target_.returns_rows) emit_loaded_row();
     erase_row(key);
     ++row_count_;
   }

@@ -27,6 +27,15 @@ Value call_now(const Call& call) {
   return Value::make_integer(convert_wall_time(call.context.transaction_time));
 }
 
+Value call_statement_timestamp(const Call& call) {
+  return Value::make_integer(
+      convert_wall_time(call.context.transaction_time + call.context.statement_offset));
+}
+
+Value call_clock_timestamp(const Call& call) {
+  return Value::make_integer(convert_wall_time(call.context.transaction_time + call.context.clock_offset));
+}
+
 Value call_is_finite(const Call& call) {
   const TypeId type = call.expression.operand_type;
   return Value::make_boolean(type == TypeId::kInterval || is_finite_datetime(type, call.get_integer(0)));
@@ -279,8 +288,11 @@ Value call_add_time(const Call& call) {
 }
 
 constexpr auto kDatetimeFunctions = std::to_array<FunctionDefinition>({
-    // A statement runs again at COMMIT and must then give the same result, so all of these are equal.
-    {"now transaction_timestamp statement_timestamp clock_timestamp() timestamptz", call_now, kStable},
+    {"now transaction_timestamp() timestamptz", call_now, kStable},
+    {"statement_timestamp() timestamptz", call_statement_timestamp, kStable},
+    // A statement runs again at COMMIT and must then give the same result, so its session reads the clock
+    // once.
+    {"clock_timestamp() timestamptz", call_clock_timestamp, kStable},
     {"date_trunc(text, timestamp) timestamp", call_date_trunc<TypeId::kTimestamp>},
     {"date_trunc(text, timestamptz, text?) timestamptz", call_date_trunc<TypeId::kTimestampTz>, kStable},
     {"date_trunc(text, interval) interval", call_date_trunc<TypeId::kInterval>},
@@ -330,6 +342,11 @@ constexpr auto kDatetimeFunctions = std::to_array<FunctionDefinition>({
 });
 
 }  // namespace
+
+bool reads_statement_time(const Expression& expression) {
+  return expression.function == call_statement_timestamp || expression.function == call_clock_timestamp ||
+         std::ranges::any_of(expression.arguments, reads_statement_time);
+}
 
 std::span<const FunctionDefinition> get_datetime_functions() { return kDatetimeFunctions; }
 

@@ -74,6 +74,8 @@ class ExternalEvaluator {
  public:
   virtual ~ExternalEvaluator() = default;
   virtual Value evaluate_external(const Expression& expression, const Evaluator& evaluator) = 0;
+  // Throws 42501 unless the statement's role may read the last value of the session.
+  virtual void authorize_last_value() = 0;
 };
 
 // One per execution of a transaction. Equal contexts, statements and pages give equal results.
@@ -121,6 +123,10 @@ struct ExecutionContext {
   std::string_view switched_role_name;          // Valid only for a plan with uses_session_functions.
   PlacementStamps* placement_stamps = nullptr;  // Only a writer has them.
   ByteSpan constraint_modes;                    // An encoded ConstraintModes, or empty.
+  // From `transaction_time` to statement_timestamp() and to clock_timestamp(). Like `random`, they are set
+  // only if Plan::random_call_count is not 0.
+  WallTime::duration statement_offset{};
+  WallTime::duration clock_offset{};
 };
 
 class RowSink {

@@ -39,6 +39,8 @@ struct FunctionDefinition {
 [[nodiscard]] std::span<const FunctionDefinition> get_array_functions();
 [[nodiscard]] std::span<const FunctionDefinition> get_json_functions();
 
+// Whether it calls statement_timestamp() or clock_timestamp().
+[[nodiscard]] bool reads_statement_time(const Expression& expression);
 [[nodiscard]] bool has_registered_function(std::string_view name, size_t argument_count);
 [[nodiscard]] bool has_function_flag(std::string_view name, FunctionFlag flag);
 // Chooses an overload by PostgreSQL's rules. Returns nullopt, and leaves `arguments` alone, if none matches.

@@ -28,7 +28,10 @@ bool rejects_null(const Expression& condition, const Expression& operand) {
           is_operand(condition.arguments[0]));
 }
 
+// The time zone of a literal is like a parameter.
 bool depends_only_on_parameters(const Expression& expression) {
+  if (is_literal_conversion(expression) && get_element_type(expression.type.id) == TypeId::kTimestampTz)
+    return true;
   return expression.is_invariant && contains_kind(expression, ExpressionKind::kSlot) &&
          !contains_kind(expression, ExpressionKind::kExternal);
 }

@@ -33,9 +33,16 @@ Value call_currval(const Call& call) {
     if (const uint64_t id = decode_record<NamedSequence>(get_sequence_record(call)).definition.previous_id)
       value = get_sequences(call).find_current_value(id);
   }
-  if (value) return Value::make_integer(*value);
-  throw_error(sqlstate::kObjectNotInPrerequisiteState, "{} is not yet defined in this session",
-              get_sequence_id(call) == 0 ? "lastval" : "currval of the sequence");
+  if (!value) {
+    throw_error(sqlstate::kObjectNotInPrerequisiteState, "{} is not yet defined in this session",
+                get_sequence_id(call) == 0 ? "lastval" : "currval of the sequence");
+  }
+  // The plan does not know the sequence of lastval, so it has no requirement for it.
+  if (get_sequence_id(call) == 0) {
+    if (call.context.external_evaluator == nullptr) throw_unsupported("lastval in this statement");
+    call.context.external_evaluator->authorize_last_value();
+  }
+  return Value::make_integer(*value);
 }
 
 Value call_setval(const Call& call) {

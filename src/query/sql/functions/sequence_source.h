@@ -42,11 +42,14 @@ struct SequenceRange {
   uint64_t count = 0;
 };
 
-// A call of setval has made `value` the last used one of a sequence, and has replaced its identifier.
+// A call of setval has made `value` the last used or the next one of a sequence, and has replaced its
+// identifier.
 struct SequenceRestart {
   uint64_t previous_id = 0;
   uint64_t id = 0;
   int64_t value = 0;
+  bool is_used = true;
+  Bytes previous_sequence;  // An encoded NamedSequence.
 };
 
 // Methods may block and throw.
@@ -57,6 +60,8 @@ class SequenceSource {
   virtual int64_t take_next_value(uint64_t sequence_id, ByteSpan sequence) = 0;
   // The last value that the session has taken from that sequence, or with 0 from any.
   virtual std::optional<int64_t> find_current_value(uint64_t sequence_id) = 0;
+  // The sequence of the last value from any. Requires that there is one.
+  virtual uint64_t get_last_sequence_id() = 0;
   virtual void record_restart(const SequenceRestart& restart) = 0;
 };
 

@@ -179,6 +179,11 @@ void blank_block_comments(std::string_view text, std::span<const Token> tokens, 
   blank_gap(text.size());
 }
 
+bool has_row_type(ObjectResolver& objects, const QualifiedName& name) {
+  const std::optional<CatalogObject> relation = objects.find_object(ObjectKind::kView, name);
+  return relation && (relation->name.kind == ObjectKind::kTable || relation->name.kind == ObjectKind::kView);
+}
+
 }  // namespace
 
 ParseTree::ParseTree(std::string_view text) {
@@ -474,6 +479,8 @@ ResolvedType resolve_type_name(const PgQuery__TypeName& name, ObjectResolver* ob
     if (!resolved.user_type &&
         (objects == nullptr || (may_be_builtin && is_unsupported_type(qualified.name))))
       throw_unsupported(fmt::format("the type {}", qualified.name));
+    if (!resolved.user_type && has_row_type(*objects, qualified))
+      throw_unsupported(fmt::format("the row type {} in this position", qualified.name));
     if (!resolved.user_type)
       throw_error(sqlstate::kUndefinedObject, "type \"{}\" does not exist", qualified.name);
     if (name.n_typmods > 0)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "query/sql/functions/constant_folding.h"
+#include "query/sql/functions/function_registry.h"
 #include "query/sql/functions/functions.h"
 #include "query/sql/planner/query_planner.h"
 #include "query/sql/routine/routine_cache.h"
@@ -85,6 +86,8 @@ void Planner::open_write_target(const PgQuery__RangeVar& relation, Source& sourc
   // Its bounds are in the catalog, which only such a plan can read while it holds a row.
   if (source.table->partition && source.table->partition->is_default) plan.is_simple = false;
   binder.access.add_write_target(*source.table);
+  if (std::ranges::any_of(source.table->checks, reads_statement_time, &CheckConstraint::condition))
+    plan.random_call_count = std::max<uint32_t>(plan.random_call_count, 1);
 }
 
 void Planner::bind_with_write(const Node& node, WithItem& item) {
@@ -133,6 +136,7 @@ void Planner::hoist_invariants(Expression& expression) {
   plan.memory_size += 2 * size;
   sequence_uses.add_expression(expression);
   number_random_calls(expression, plan.random_call_count);
+  if (plan.random_call_count == 0 && reads_statement_time(expression)) plan.random_call_count = 1;
   hoist_subexpressions(*this, expression, is_literal_conversion);
   if (has_immutable_condition(expression)) {
     body.invariants.push_back(expression);
@@ -201,6 +205,11 @@ void Planner::finish_planning() {
     const WithItem& item = *write.with_item;
     body.writes.push_back({item.name, plan_write(*this, std::move(write)), item.reference_count > 0});
     uses.push_back(std::exchange(sequence_uses, {}));
+  }
+  // lastval reads the catalog for its privileges.
+  if (std::ranges::any_of(uses, [](const SequenceUses& used) { return used.read_ids.contains(0); })) {
+    plan.is_simple = false;
+    plan.reads_table = true;
   }
   for (size_t index = 0; index < body.writes.size(); ++index) {
     const SequenceUses& own_uses = uses[index + 1];

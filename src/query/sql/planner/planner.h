@@ -26,6 +26,7 @@ struct BoundWrite {
   // MERGE.
   std::optional<Query> query;
   std::vector<NamedExpression> returning;
+  std::optional<Expression> arbiter_guard;  // Each execution evaluates it first, for its error.
   const WithItem* with_item = nullptr;
 };
 

@@ -39,6 +39,7 @@ class ClausePlanner {
   ClausePlanner(Planner& planner, Query& query) : planner_(planner), query_(query) {}
 
   PlanNode plan_clauses(RegisterSet required) {
+    reuse_sort_keys();
     prepare_clauses(required);
     RegisterSet early_registers;  // Those below the select list that the operators above it read.
     for (const RowLock& lock : query_.locks) {
@@ -75,6 +76,28 @@ class ClausePlanner {
       for (const SortKey& key : *keys) add_registers(key.value, outputs);
     }
     return outputs;
+  }
+
+  // As in PostgreSQL, a target that follows the sort reads the value of an equal key instead of repeating its
+  // side effects.
+  void reuse_sort_keys() {
+    if (query_.sort_keys.empty()) return;
+    const RegisterSet key_outputs = list_key_outputs();
+    for (size_t index = 0; index < query_.targets.size(); ++index) {
+      if (!key_outputs.contains(query_.outputs.begin + index))
+        replace_key_values(query_.targets[index], key_outputs);
+    }
+  }
+
+  void replace_key_values(Expression& expression, const RegisterSet& key_outputs) const {
+    if (!has_side_effects(expression)) return;
+    for (const size_t output : key_outputs) {
+      if (!are_equivalent(query_.targets[output - query_.outputs.begin], expression)) continue;
+      expression = make_reference(ExpressionKind::kColumn, expression.type, output);
+      return;
+    }
+    for (Expression& argument : expression.arguments) replace_key_values(argument, key_outputs);
+    inherit_variance(expression);
   }
 
   void prepare_clauses(const RegisterSet& required) {
@@ -114,6 +137,7 @@ class ClausePlanner {
       const bool is_late =
           !key_outputs.contains(query_.outputs.begin + index) &&
           (has_side_effects(target) || reads_any_register(target, set_results) ||
+           reads_any_register(target, key_outputs) ||
            (query_.limit.kind != ExpressionKind::kNull && contains_kind(target, ExpressionKind::kExternal)));
       late.targets.push_back(is_late ? std::exchange(target, {.type = target.type})
                                      : query_.make_output(index));
@@ -127,6 +151,7 @@ class ClausePlanner {
       visit_expressions(function, [&](const Expression& value) { add_registers(value, late.inputs); });
     for (const size_t index : set_results) late.inputs.erase(index);
     required.insert(late.inputs.begin(), late.inputs.end());
+    for (const size_t index : key_outputs) late.inputs.erase(index);
     return late;
   }
 

@@ -134,9 +134,38 @@ std::optional<Query> bind_inserted_rows(QueryBinder& binder, const PgQuery__Inse
   return std::nullopt;
 }
 
+[[noreturn]] void throw_missing_arbiter() {
+  throw_error(sqlstate::kInvalidColumnReference,
+              "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+}
+
+Value call_require_arbiter(const Call& call) {
+  if (!call.arguments[0].is_true()) throw_missing_arbiter();
+  return call.arguments[0];
+}
+
+// For a `condition` that implies the predicate of one of `indexes` only in some time zones. Returns the
+// expression that throws in the others.
+Expression select_guarded_arbiter(const Expression& condition, std::span<const Index* const> indexes,
+                                  InsertPlan& insert) {
+  std::vector<Expression> guards;
+  for (const Index* index : indexes) {
+    std::optional<std::vector<Expression>> index_guards =
+        find_implication_guards(condition, *index->condition);
+    if (!index_guards) continue;
+    if (!guards.empty())
+      throw_unsupported("ON CONFLICT with a timestamptz literal that can match several partial indexes");
+    guards = std::move(*index_guards);
+    insert.arbiter_indexes.push_back(index);
+  }
+  if (guards.empty()) throw_missing_arbiter();
+  return make_call(call_require_arbiter, kBooleanType, make_list(*join_conjuncts(std::move(guards))));
+}
+
 // `target` is nullptr for all keys. A pending index is no arbiter, or a row could be skipped because of a
-// constraint whose build then fails.
-void select_arbiters(const Table& table, const PgQuery__InferClause* target, InsertPlan& insert) {
+// constraint whose build then fails. Returns BoundWrite::arbiter_guard.
+std::optional<Expression> select_arbiters(const Table& table, const PgQuery__InferClause* target,
+                                          InsertPlan& insert) {
   std::string_view name;
   std::set<size_t> columns;
   std::vector<Expression> expressions;
@@ -165,30 +194,32 @@ void select_arbiters(const Table& table, const PgQuery__InferClause* target, Ins
   };
   insert.is_primary_key_arbiter =
       is_target(table.key_name, {table.key_columns.begin(), table.key_columns.end()});
+  std::vector<const Index*> unimplied_indexes;
   for (const Index& index : table.indexes) {
     std::set<size_t> key_columns;
     for (const IndexColumn& column : index.columns) key_columns.insert(column.column_index);
-    const bool has_expressions =
-        target == nullptr ||
-        (std::ranges::is_permutation(index.expressions, expressions, have_same_value) &&
-         (!index.condition || (condition && implies_condition(*condition, *index.condition))));
-    if (index.is_unique && !index.is_pending && has_expressions &&
-        is_target(index.is_constraint ? index.name : "", key_columns))
-      insert.arbiter_indexes.push_back(&index);
+    if (!index.is_unique || index.is_pending ||
+        !is_target(index.is_constraint ? index.name : "", key_columns) ||
+        (target != nullptr && !std::ranges::is_permutation(index.expressions, expressions, have_same_value)))
+      continue;
+    const bool is_implied = target == nullptr || !index.condition ||
+                            (condition && implies_condition(*condition, *index.condition));
+    (is_implied ? insert.arbiter_indexes : unimplied_indexes).push_back(&index);
   }
-  if (insert.is_primary_key_arbiter || !insert.arbiter_indexes.empty()) return;
-  if (name.empty()) {
-    throw_error(sqlstate::kInvalidColumnReference,
-                "there is no unique or exclusion constraint matching the ON CONFLICT specification");
-  }
+  if (insert.is_primary_key_arbiter || !insert.arbiter_indexes.empty()) return std::nullopt;
+  if (condition && !contains_kind(*condition, ExpressionKind::kSlot))
+    return select_guarded_arbiter(*condition, unimplied_indexes, insert);
+  if (name.empty()) throw_missing_arbiter();
   if (std::ranges::count(table.checks, name, &CheckConstraint::name) > 0)
     throw_error(sqlstate::kWrongObjectType, "constraint in ON CONFLICT clause has no associated index");
   throw_error(sqlstate::kUndefinedObject, R"(constraint "{}" for table "{}" does not exist)", name,
               table.name);
 }
 
-void bind_conflict_clause(QueryBinder& binder, QueryBinder::Scope& scope, const Table& table,
-                          const PgQuery__OnConflictClause& clause, InsertPlan& insert) {
+// Returns BoundWrite::arbiter_guard.
+std::optional<Expression> bind_conflict_clause(QueryBinder& binder, QueryBinder::Scope& scope,
+                                               const Table& table, const PgQuery__OnConflictClause& clause,
+                                               InsertPlan& insert) {
   insert.conflict_action = ConflictAction::kSkip;
   if (clause.action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_UPDATE) {
     if (clause.infer == nullptr)
@@ -203,8 +234,8 @@ void bind_conflict_clause(QueryBinder& binder, QueryBinder::Scope& scope, const 
       insert.conflict_filter = binder.bind_condition(*clause.where_clause, "WHERE");
     scope.remove_last_relation();
   }
-  select_arbiters(table, clause.infer, insert);
   insert.names_arbiter = clause.infer != nullptr;
+  return select_arbiters(table, clause.infer, insert);
 }
 
 std::string get_target_name(const PgQuery__RangeVar& relation) {
@@ -225,12 +256,14 @@ BoundWrite bind_insert(Planner& planner, const PgQuery__InsertStmt& node) {
   binder.add_table_source(source, get_target_name(*node.relation));
   insert.target.first_register = source.columns.begin;
   insert.target.returns_rows = node.n_returning_list > 0;
+  std::optional<Expression> arbiter_guard;
   if (node.on_conflict_clause != nullptr)
-    bind_conflict_clause(binder, scope, *source.table, *node.on_conflict_clause, insert);
+    arbiter_guard = bind_conflict_clause(binder, scope, *source.table, *node.on_conflict_clause, insert);
   describe_write_privileges(binder.access, insert);
   plan_triggers(planner, insert);
   return {std::move(insert), std::move(query),
-          binder.bind_targets({node.returning_list, node.n_returning_list}, "RETURNING")};
+          binder.bind_targets({node.returning_list, node.n_returning_list}, "RETURNING"),
+          std::move(arbiter_guard)};
 }
 
 // `assignments` is empty for a DELETE.

@@ -290,6 +290,10 @@ std::variant<InsertPlan, ModifyPlan> plan_write(Planner& planner, BoundWrite wri
   if (holds_loaded_row && !planner.binder.functions.empty() &&
       planner.binder.call_effect >= CallEffect::kWrites)
     throw_unsupported("a function that writes with ON CONFLICT DO UPDATE or DELETE ... RETURNING");
+  if (write.arbiter_guard) {
+    planner.hoist_invariants(*write.arbiter_guard);
+    planner.body.invariants.push_back(std::move(*write.arbiter_guard));
+  }
   if (auto* insert = std::get_if<InsertPlan>(&write.operation)) {
     // It looks up each conflicting row, which a trigger must not have changed.
     if (holds_loaded_row) planner.body.tables[insert->target.table_index].scan_count = SIZE_MAX;

@@ -76,6 +76,7 @@ class RoutineFrame {
     return variables[routine_.get_variable_index(variable)];
   }
 
+  [[nodiscard]] bool is_in_atomic_block() const { return atomic_block_ != nullptr; }
   // Undoes the writes of `function` if that throws.
   void run_atomically(absl::FunctionRef<void()> function);
 

@@ -276,12 +276,37 @@ class RoutineRunner {
     return frame_.list_target_types(step.targets);
   }
 
+  // Whether a handler could see the targets that precede one whose conversion fails.
+  [[nodiscard]] bool can_observe_partial_assignment(const RoutineStep& step) const {
+    return step.targets.size() > 1 && frame_.is_in_atomic_block();
+  }
+
+  // `types` are from list_row_types.
+  void convert_and_assign_row(const RoutineStep& step, RoutineFrame::Row row, std::span<const Type> types) {
+    if (!can_observe_partial_assignment(step))
+      return frame_.assign_row(step.targets, frame_.convert_row(*step.sql, std::move(row), types));
+    std::optional<SqlError> error = capture_error([&] { row = frame_.convert_row(*step.sql, row, types); });
+    if (!error) return frame_.assign_row(step.targets, std::move(row));
+    for (size_t index = 0; error->is_data_dependent() && index < std::min(row.size(), types.size());
+         ++index) {
+      frame_.assign_row(std::span(step.targets).subspan(index, 1),
+                        frame_.convert_row(*step.sql, {row[index]}, types.subspan(index, 1)));
+    }
+    throw std::move(*error);
+  }
+
   void run_query(const RoutineStep& step) {
     RoutineFrame::Row dynamic_values;
     const RoutineFrame::TypeList types = list_row_types(step);
     // EXECUTE computes all rows, and converts only the first.
-    const PreparedSql prepared =
-        prepare_query(step, step.is_dynamic ? std::span<const Type>() : types, dynamic_values);
+    bool converts_row = step.is_dynamic || can_observe_partial_assignment(step);
+    PreparedSql prepared =
+        prepare_query(step, converts_row ? std::span<const Type>() : types, dynamic_values);
+    // The result of a query has only the name of a regclass, which does not convert to a number.
+    if (converts_row && !step.is_dynamic && prepared.plan->uses_session_functions) {
+      converts_row = false;
+      prepared = frame_.prepare_sql(*step.sql, types);
+    }
     const Plan& plan = *prepared.plan;
     const bool has_targets = !step.targets.empty();
     if (plan.returns_rows && !has_targets && !step.discards_rows)
@@ -305,7 +330,7 @@ class RoutineRunner {
     if (visited_count > 1 && allows_one_row)
       throw_raised_error(sqlstate::kTooManyRows, "query returned more than one row");
     if (!row && step.is_strict) throw_raised_error(sqlstate::kNoDataFound, "query returned no rows");
-    if (row && step.is_dynamic) row = frame_.convert_row(*step.sql, std::move(*row), types);
+    if (row && converts_row) return convert_and_assign_row(step, std::move(*row), types);
     frame_.assign_row(step.targets, row ? std::move(*row) : RoutineFrame::make_row(plan, {}));
   }
 
@@ -459,7 +484,7 @@ class RoutineRunner {
       if (remaining_rows.empty()) return false;
       const ByteSpan bytes = std::exchange(remaining_rows, remaining_rows.subspan(1)).front();
       RoutineFrame::Row row = RoutineFrame::make_row(*prepared.plan, decode_buffered_row(bytes));
-      frame_.assign_row(step.targets, frame_.convert_row(*step.sql, std::move(row), types));
+      convert_and_assign_row(step, std::move(row), types);
       return true;
     });
     if (!has_own_write(*prepared.plan) && effects.has_write_after(count_computed_rows()))

@@ -17,6 +17,9 @@ inline constexpr size_t kMaxColumnCount = 1600;
 inline constexpr size_t kMaxKeyColumnCount = 32;
 inline constexpr size_t kMaxIndexCount = 64;
 
+// The domain of a value, whose Type is only the base type.
+using DomainName = std::optional<QualifiedName>;
+
 // The numeric values of the enumerations in this file are part of the catalog format.
 enum class Identity : uint8_t { kNone, kByDefault, kAlways };
 
@@ -33,6 +36,7 @@ struct Column {
   Bytes initial_value;
   Identity identity = Identity::kNone;
   std::optional<Expression> generation;  // Computes it from the other columns of its row.
+  DomainName domain;
 };
 
 struct CheckConstraint {
