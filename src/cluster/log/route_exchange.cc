@@ -9,7 +9,6 @@ namespace {
 
 // A plan must see the samples of all members, so they report several times for each.
 constexpr Duration kReportInterval = 25ms;
-constexpr Duration kPlanningInterval = 100ms;
 
 }  // namespace
 
@@ -42,7 +41,7 @@ void RouteExchange::deliver_samples(TimePoint now) {
     next_delivery_time_ = now + kReportInterval;
     context_.links.send_message(instances.front(), ReportSamples{.samples = std::move(samples_)});
   } else if (!is_planning_) {
-    next_delivery_time_ = now + kPlanningInterval;
+    next_delivery_time_ = now + RoutePlanner::kPlanningInterval;
     start_planning(instances);
   }
   samples_.clear();
@@ -56,14 +55,16 @@ void RouteExchange::start_planning(const PeerGroup::InstanceList& instances) {
     std::swap(samples_[index], samples_[context_.loop.generate_random() % index]);
   planner_loop_.post_task([&loop = context_.loop, weak_self = std::weak_ptr(self_), planner = planner_,
                            instances, late_instances = context_.peers.get_lagging_instances(),
-                           current_routes = current_.routes, samples = std::move(samples_)]() mutable {
+                           applier = context_.state.view->applier.instance, current_routes = current_.routes,
+                           samples = std::move(samples_)]() mutable {
     planner->add_samples(std::move(samples), loop.get_time());
-    loop.post_task([weak_self, routes = planner->plan_routes(current_routes, instances, late_instances)] {
-      const auto self = weak_self.lock();
-      if (!self) return;
-      (*self)->is_planning_ = false;
-      if (routes) (*self)->install_routes(*routes);
-    });
+    loop.post_task(
+        [weak_self, routes = planner->plan_routes(current_routes, instances, late_instances, applier)] {
+          const auto self = weak_self.lock();
+          if (!self) return;
+          (*self)->is_planning_ = false;
+          if (routes) (*self)->install_routes(*routes);
+        });
   });
 }
 

@@ -16,11 +16,15 @@ constexpr double kForwardingCost = 0.3;
 // A plan must save this much for each run that it moves, and move more than a few sampled ones.
 constexpr double kMinCostReduction = 0.2;
 constexpr double kMinMovedFraction = 0.03;
-// A plan that moves no runs must correct the routes of this fraction of the accesses, and most wrong ones.
-constexpr double kMinCorrectedFraction = 0.03;
+// A plan that moves no runs must correct the routes of more than this many accesses, and most wrong ones.
+constexpr size_t kMinCorrectedAccessCount = 3;
 constexpr double kMinFalselyContendedFraction = 0.25;
 // Runs return to their origin however small their share is, but this many samples must show the gain.
 constexpr size_t kMinReturnedSampleCount = 4;
+// The writer beside the applier has a fifth of the cache, and repeats each run that misses a page.
+constexpr double kApplierCostFactor = 1.7;
+// Pages per second, or about 5,000 payments. A lower load leaves that writer enough time for its misses.
+constexpr double kMinBusyPageRate = 50'000;
 
 // Used pages per instance.
 class InstanceLoads {
@@ -47,6 +51,8 @@ struct SampledWorkload {
   const std::deque<AccessSample>& samples;
   std::span<const InstanceId> instances;
   std::span<const InstanceId> late_instances;
+  InstanceId applier;
+  double min_busy_load = 0;          // kMinBusyPageRate for the duration of the new samples.
   std::vector<LeafAccess> accesses;  // Ascending.
 
   [[nodiscard]] InstanceId get_executor(const RouteTable& routes, size_t sample_index) const {
@@ -96,23 +102,23 @@ RunCost estimate_cost(const SampledWorkload& workload, const RouteTable& routes,
       cost += kTransferCost * load;
     }
   }
+  const double applier_load = executed.get_load(workload.applier);
+  const double busy_applier_cost =
+      applier_load > workload.min_busy_load ? kApplierCostFactor * applier_load : 0;
   // Sessions cost more than runs, so an instance can execute as much as it originates.
-  return {cost / executed.get_total(),
-          std::max(executed.get_maximum(), originated.get_maximum()) / executed.get_total()};
+  return {
+      cost / executed.get_total(),
+      std::max({executed.get_maximum(), originated.get_maximum(), busy_applier_cost}) / executed.get_total()};
 }
 
-// The fraction of the accesses from `first_index` on whose leaf has a route to another instance than the
-// executor. Such a route has no cost while the runs start with another table, but applies once that is
-// replaced.
-double get_misrouted_fraction(const SampledWorkload& workload, const RouteTable& routes, size_t first_index) {
-  double access_count = 0;
-  double misrouted_count = 0;
-  for (const LeafAccess& access : workload.accesses) {
-    if (access.sample_index < first_index) continue;
-    ++access_count;
-    if (find_route(routes, access.leaf) != nullptr && !workload.is_local(routes, access)) ++misrouted_count;
-  }
-  return misrouted_count / access_count;
+// The accesses from `first_index` on whose leaf has a route to another instance than the executor. Such a
+// route has no cost while the runs start with another table, but applies once that is replaced.
+size_t count_misrouted_accesses(const SampledWorkload& workload, const RouteTable& routes,
+                                size_t first_index) {
+  return std::ranges::count_if(workload.accesses, [&](const LeafAccess& access) {
+    return access.sample_index >= first_index && find_route(routes, access.leaf) != nullptr &&
+           !workload.is_local(routes, access);
+  });
 }
 
 // Whether many samples from `first_index` on were forwarded only for lack of a route, and `candidate` returns
@@ -150,8 +156,8 @@ bool is_improvement(const SampledWorkload& workload, const RouteTable& candidate
   if (moved_fraction < kMinMovedFraction) {
     if (ends_false_contention(workload, candidate, current_routes, first_index)) return true;
     return moved_load == 0 &&
-           2 * get_misrouted_fraction(workload, candidate, first_index) + kMinCorrectedFraction <
-               get_misrouted_fraction(workload, current_routes, first_index);
+           2 * count_misrouted_accesses(workload, candidate, first_index) + kMinCorrectedAccessCount <
+               count_misrouted_accesses(workload, current_routes, first_index);
   }
   return estimate_cost(workload, candidate, first_index).get_total() + kMinCostReduction * moved_fraction <
          estimate_cost(workload, current_routes, first_index).get_total();
@@ -184,13 +190,15 @@ struct GroupAssignment {
   bool is_origin = false;  // Nearly all clients of the group are on `instance`.
 };
 
-// Returns the assignment of each group. The largest group chooses first.
+// Returns the assignment of each group. The largest group chooses first, but a busy one on the applier's
+// instance chooses last, so that it displaces no other.
 std::vector<GroupAssignment> assign_groups(const SampledWorkload& workload, const RowGroups& groups,
-                                           const RouteTable& current_routes) {
+                                           const RouteTable& current_routes, size_t first_new_index) {
   struct GroupLoad {
     size_t group = 0;
     InstanceLoads executed;
     InstanceLoads originated;
+    double new_load = 0;  // From `first_new_index` on.
     bool needs_coordinator = false;
   };
   std::vector<GroupLoad> loads(groups.group_count);
@@ -202,11 +210,20 @@ std::vector<GroupAssignment> assign_groups(const SampledWorkload& workload, cons
     load.executed.add_load(workload.get_executor(current_routes, index), sample.page_count);
     // Unweighted, or a bulk load through one instance would decide where the later transactions run.
     load.originated.add_load(sample.origin, 1);
+    if (index >= first_new_index) load.new_load += sample.page_count;
     load.needs_coordinator |= sample.key.needs_coordinator;
     total_load += sample.page_count;
   }
-  std::ranges::stable_sort(loads, std::greater(),
-                           [](const GroupLoad& load) { return load.executed.get_total(); });
+  const auto is_on_applier = [&](const GroupLoad& load) {
+    return load.executed.find_dominant_instance(workload.instances) == workload.applier;
+  };
+  // The factor keeps a group whose load is near the limit from moving back and forth.
+  const auto is_busy = [&](const GroupLoad& load) {
+    return load.new_load > (is_on_applier(load) ? 2 : 1) * workload.min_busy_load;
+  };
+  std::ranges::stable_sort(loads, {}, [&](const GroupLoad& load) {
+    return std::pair(is_on_applier(load) && is_busy(load), -load.executed.get_total());
+  });
 
   std::vector<InstanceId> executors;
   std::ranges::copy_if(workload.instances, std::back_inserter(executors),
@@ -214,21 +231,29 @@ std::vector<GroupAssignment> assign_groups(const SampledWorkload& workload, cons
   if (executors.empty()) executors.push_back(workload.instances.front());
   const double tolerated_imbalance = total_load / executors.size() / 2;
   InstanceLoads assigned;
+  const auto get_group_cost = [&](const GroupLoad& load, InstanceId instance) {
+    return (instance == workload.applier && is_busy(load) ? kApplierCostFactor : 1) *
+           load.executed.get_total();
+  };
   const auto select_instance = [&](const GroupLoad& load) -> GroupAssignment {
     if (load.needs_coordinator) return {workload.instances.front()};
-    if (const auto origin = load.originated.find_dominant_instance(workload.instances))
-      return {*origin, true};
-    const InstanceId least_loaded =
-        std::ranges::min(executors, {}, [&](InstanceId instance) { return assigned.get_load(instance); });
+    const std::optional<InstanceId> origin = load.originated.find_dominant_instance(workload.instances);
+    if (origin && (origin != workload.applier || !is_busy(load))) return {*origin, true};
+    const auto get_total_cost = [&](InstanceId instance) {
+      return assigned.get_load(instance) + get_group_cost(load, instance);
+    };
+    const InstanceId least_loaded = std::ranges::min(executors, {}, get_total_cost);
     const InstanceId current = load.executed.find_dominant_instance(executors).value_or(least_loaded);
-    return {assigned.get_load(current) <= assigned.get_load(least_loaded) + tolerated_imbalance
-                ? current
-                : least_loaded};
+    const InstanceId instance = get_total_cost(current) <= get_total_cost(least_loaded) + tolerated_imbalance
+                                    ? current
+                                    : least_loaded;
+    return {instance, instance == origin};
   };
   std::vector<GroupAssignment> assignments(groups.group_count);
   for (const GroupLoad& load : loads) {
     assignments[load.group] = select_instance(load);
-    assigned.add_load(assignments[load.group].instance, load.executed.get_total());
+    const InstanceId instance = assignments[load.group].instance;
+    assigned.add_load(instance, get_group_cost(load, instance));
   }
   return assignments;
 }
@@ -238,9 +263,11 @@ void append_route(RouteTable& routes, const KeyRoute& route) {
   if (previous == nullptr || previous->instance != route.instance) routes.push_back(route);
 }
 
-RoutePlanner::Candidates fit_routes(const SampledWorkload& workload, const RouteTable& current_routes) {
+RoutePlanner::Candidates fit_routes(const SampledWorkload& workload, const RouteTable& current_routes,
+                                    size_t first_new_index) {
   const RowGroups groups = find_row_groups(workload.accesses, workload.samples.size());
-  const std::vector<GroupAssignment> assignments = assign_groups(workload, groups, current_routes);
+  const std::vector<GroupAssignment> assignments =
+      assign_groups(workload, groups, current_routes, first_new_index);
   RoutePlanner::Candidates candidates;
   for (size_t index = 0; index < groups.ranges.size(); ++index) {
     const auto& [start, group] = groups.ranges[index];
@@ -280,8 +307,9 @@ void RoutePlanner::add_samples(std::vector<AccessSample> samples, TimePoint now)
 
 std::optional<RouteTable> RoutePlanner::plan_routes(const RouteTable& current_routes,
                                                     std::span<const InstanceId> available_instances,
-                                                    std::span<const InstanceId> late_instances) {
-  SampledWorkload workload{samples_, available_instances, late_instances};
+                                                    std::span<const InstanceId> late_instances,
+                                                    InstanceId applier) {
+  SampledWorkload workload{samples_, available_instances, late_instances, applier};
   size_t new_access_count = 0;
   for (size_t index = 0; index < samples_.size(); ++index) {
     for (const KeyPosition& leaf : samples_[index].leaves) workload.accesses.push_back({leaf, index});
@@ -292,13 +320,16 @@ std::optional<RouteTable> RoutePlanner::plan_routes(const RouteTable& current_ro
   std::ranges::sort(workload.accesses);
 
   const size_t first_new_index = std::exchange(fitted_sample_count_, samples_.size());
+  const std::chrono::duration<double> new_sample_duration =
+      sample_times_.back() - sample_times_[first_new_index] + kPlanningInterval;
+  workload.min_busy_load = kMinBusyPageRate * new_sample_duration.count();
   if (std::optional<Candidates> candidates = std::exchange(candidates_, std::nullopt)) {
     if (is_improvement(workload, candidates->complete, current_routes, first_new_index))
       return std::move(candidates->complete);
     if (saves_forwarding(workload, candidates->partial, current_routes, first_new_index))
       return std::move(candidates->partial);
   }
-  candidates_ = fit_routes(workload, current_routes);
+  candidates_ = fit_routes(workload, current_routes, first_new_index);
   return std::nullopt;
 }
 

@@ -16,15 +16,19 @@ class RoutePlanner {
     RouteTable partial;
   };
 
+  // The caller adds samples and plans at most once in this time.
+  static constexpr Duration kPlanningInterval = 100ms;
+
   // Each decision needs at least `min_access_count` leaves in new samples.
   explicit RoutePlanner(size_t min_access_count) : min_access_count_(min_access_count) {}
 
   void add_samples(std::vector<AccessSample> samples, TimePoint now);
   // Returns the routes that should replace `current_routes`. `available_instances` is ascending and not
-  // empty. See select_executor for `late_instances`.
+  // empty. See select_executor for `late_instances`. `applier` is the instance that applies the redo.
   [[nodiscard]] std::optional<RouteTable> plan_routes(const RouteTable& current_routes,
                                                       std::span<const InstanceId> available_instances,
-                                                      std::span<const InstanceId> late_instances);
+                                                      std::span<const InstanceId> late_instances,
+                                                      InstanceId applier);
 
  private:
   size_t min_access_count_;

@@ -11,6 +11,7 @@ namespace {
 constexpr uint64_t kPayments = 1;
 constexpr uint64_t kAccounts = 2;
 constexpr uint64_t kLeafRowCount = 100;
+constexpr InstanceId kApplier{4};
 
 class RoutePlannerTest : public testing::TestWithParam<uint32_t> {
  protected:
@@ -34,6 +35,12 @@ class RoutePlannerTest : public testing::TestWithParam<uint32_t> {
         {{kPayments, {ledger, last_payment_id_ += 50}}, draw_account(ledger), draw_account(creditor_ledger)});
   }
 
+  // Each of the 1,280 samples per second of run_workload then represents its share of `page_rate`.
+  static AccessSample scale_sample(AccessSample sample, uint64_t page_rate) {
+    sample.page_count = page_rate / 1280;
+    return sample;
+  }
+
   // Returns how often the routes changed.
   int run_workload(Duration duration, const DrawSample& draw_sample) {
     int change_count = 0;
@@ -41,7 +48,7 @@ class RoutePlannerTest : public testing::TestWithParam<uint32_t> {
       std::vector<AccessSample> samples(128);
       std::ranges::generate(samples, draw_sample);
       planner_.add_samples(std::move(samples), now_);
-      if (auto routes = planner_.plan_routes(routes_, instances_, late_instances_)) {
+      if (auto routes = planner_.plan_routes(routes_, instances_, late_instances_, kApplier)) {
         routes_ = std::move(*routes);
         ++change_count;
       }
@@ -103,6 +110,58 @@ TEST_P(RoutePlannerTest, OutdatedRoutesOfRarelyUsedRangesAreCorrected) {
   run_workload(5s, draw_sample);
   expect_single_executor({1}, draw_sample);
   expect_single_executor({1}, [this] { return make_sample(draw_origin(), {draw_account(0)}); });
+}
+
+TEST_P(RoutePlannerTest, OutdatedRoutesOfOnePercentOfTheAccessesAreCorrected) {
+  constexpr uint64_t kFirstRareAccount = 8'000'000;
+  routes_ = {
+      {{kPayments, {0, 0}}, {1}}, {{kAccounts, {0, 0}}, {1}}, {{kAccounts, {0, kFirstRareAccount}}, {2}}};
+  EXPECT_EQ(run_workload(2s, [this] { return draw_payment(draw_origin(), 0, 0); }), 1);
+  expect_single_executor({1}, [this] { return make_sample(draw_origin(), {draw_account(0)}); });
+}
+
+TEST_P(RoutePlannerTest, SharedAccountsLeaveTheApplierOnceTheyAreBusy) {
+  routes_ = {{{kPayments, {0, 0}}, kApplier}, {{kAccounts, {0, 0}}, kApplier}};
+  const auto draw_sample = [this] { return draw_payment(draw_origin(), 0, 0); };
+  const auto draw_busy_sample = [&] { return scale_sample(draw_sample(), 300'000); };
+  EXPECT_EQ(run_workload(5s, draw_sample), 0);
+  EXPECT_EQ(run_workload(1s, draw_busy_sample), 1);
+  expect_single_executor({1}, draw_sample);
+  EXPECT_EQ(run_workload(5s, draw_busy_sample) + run_workload(5s, draw_sample), 0);
+}
+
+TEST_P(RoutePlannerTest, ClientsOfTheApplierAreForwardedOnlyWhileTheyAreBusy) {
+  const auto draw_sample = [this] { return draw_payment(kApplier, 0, 0); };
+  const auto run_at_rate = [&](uint64_t page_rate) {
+    return run_workload(5s, [&] { return scale_sample(draw_sample(), page_rate); });
+  };
+  EXPECT_EQ(run_at_rate(75'000), 0);
+  EXPECT_EQ(run_at_rate(300'000), 1);
+  EXPECT_EQ(run_at_rate(75'000), 0);
+  expect_single_executor({1}, draw_sample);
+  EXPECT_EQ(run_at_rate(20'000), 1);
+  expect_single_executor(kApplier, draw_sample);
+}
+
+TEST_P(RoutePlannerTest, SmallGroupReturnsToTheApplierWhileTheBusyGroupLeavesIt) {
+  routes_ = {{{kPayments, {0, 0}}, kApplier}, {{kAccounts, {0, 0}}, kApplier}};
+  const auto draw_shared_sample = [this] { return draw_payment(draw_origin(), 0, 0); };
+  const auto draw_private_sample = [this] { return draw_payment(kApplier, 1, 1); };
+  run_workload(10s, [&] {
+    return scale_sample(random_() % 20 == 0 ? draw_private_sample() : draw_shared_sample(), 300'000);
+  });
+  expect_single_executor({1}, draw_shared_sample);
+  expect_single_executor(kApplier, draw_private_sample);
+}
+
+TEST_P(RoutePlannerTest, ApplierExecutesABusyGroupIfEveryOtherInstanceHasOne) {
+  const auto draw_sample = [this] {
+    const uint64_t ledger = random_() % 4;
+    return scale_sample(draw_payment(draw_origin(), ledger, ledger), 1'000'000);
+  };
+  run_workload(10s, draw_sample);
+  expect_even_distribution(draw_sample);
+  EXPECT_EQ(run_workload(20s, draw_sample), 0);
 }
 
 TEST_P(RoutePlannerTest, SharedAccountsLeaveALateInstanceOnce) {
