@@ -111,6 +111,26 @@ TEST_P(SkipLockedTest, EveryFormOfStatementSkipsTheSameRows) {
   EXPECT_EQ(engine_.get_counters().suspension_count, 0);
 }
 
+// Consecutive entries of the index belong to different leaves of the table, so loading the skipped rows would
+// exceed kMaxLockingReadPageCount.
+TEST_P(SkipLockedTest, ClaimAndItsRepetitionsDoNotLoadSkippedRows) {
+  ASSERT_EQ(
+      fetch_committed_rows(
+          "INSERT INTO jobs SELECT id, id % 1000 * 3 + id / 1000 FROM generate_series(1000, 3999) AS id;"
+          "CREATE INDEX ON jobs (rank)"),
+      "");
+  WireClient holder = connect_client();
+  ASSERT_THAT(holder.run_query("BEGIN; SELECT 1 FROM jobs WHERE rank <= 2700 FOR UPDATE"), EndsWith("Z(T)"));
+  WireClient worker = begin_transaction();
+  const uint64_t snapshot_count = engine_.get_counters().snapshot_count;
+  EXPECT_EQ(fetch_rows(worker, "SELECT id FROM jobs ORDER BY rank LIMIT 2 FOR UPDATE SKIP LOCKED"),
+            "1900 2900");
+  holder.run_query("COMMIT");
+  EXPECT_EQ(worker.run_query("UPDATE jobs SET run_count = 1 WHERE id IN (1900, 2900)"), "C(UPDATE 2) Z(T)");
+  expect_commit(worker);
+  if (!GetParam()) EXPECT_EQ(engine_.get_counters().snapshot_count, snapshot_count);
+}
+
 TEST_P(SkipLockedTest, WriteWithoutReturningChangesTheRowsThatItHasLocked) {
   WireClient holder = lock_jobs("11");
   WireClient worker = begin_transaction();

@@ -39,11 +39,18 @@ void RowLockRecorder::record_requested_lock(const sql::Table& table, ByteSpan ke
 }
 
 bool RowLockRecorder::try_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) {
+  if (is_row_unavailable(table, key, strength)) return false;
   has_tried_locks_ = true;
-  const Lock lock{get_row_key(table.tree.stamp, key), LockKind::kRow, strength};
-  if (lock_table_.find_unavailable_row(request_.owner_id, lock)) return false;
-  if (tried_locks_.size() < RowLockTable::kMaxRowLockCount) tried_locks_.push_back(lock);
+  if (tried_locks_.size() < RowLockTable::kMaxRowLockCount)
+    tried_locks_.push_back({get_row_key(table.tree.stamp, key), LockKind::kRow, strength});
   record_requested_lock(table, key, strength);
+  return true;
+}
+
+bool RowLockRecorder::is_row_unavailable(const sql::Table& table, ByteSpan key, sql::LockStrength strength) {
+  const Lock lock{get_row_key(table.tree.stamp, key), LockKind::kRow, strength};
+  if (!lock_table_.find_unavailable_row(request_.owner_id, lock)) return false;
+  has_tried_locks_ = true;
   return true;
 }
 

@@ -49,6 +49,7 @@ class RowLockRecorder final : public sql::RowLockObserver {
   // A row that another instance has announced counts as available, so that the program goes to the
   // coordinator, which knows the strength of the lock and whether it still exists.
   bool try_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override;
+  bool is_row_unavailable(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override;
   void record_unique_key(const sql::Table& table, const TreeId& tree, ByteSpan key,
                          sql::UniqueKeyAccess access) override;
   void add_lock(const Lock& lock) { locks_.push_back(lock); }

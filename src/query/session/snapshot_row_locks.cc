@@ -38,9 +38,12 @@ class RowList final : public sql::RowLockObserver {
   void record_requested_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override {
     add_row(table, phase_, {key, strength});
   }
-  bool try_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override {
+  bool is_row_unavailable(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override {
     const auto held = unavailable_rows_.find(get_row_key(table.tree.stamp, key));
-    if (held != unavailable_rows_.end() && sql::are_conflicting(held->second, strength)) return false;
+    return held != unavailable_rows_.end() && sql::are_conflicting(held->second, strength);
+  }
+  bool try_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override {
+    if (is_row_unavailable(table, key, strength)) return false;
     add_row(table, Phase::kTriedRows, {key, strength});
     phase_ = Phase::kAfterTriedRows;
     return true;

@@ -35,6 +35,12 @@ bool LockDecisions::try_lock_row(RowLockObserver* observer, const Table& table, 
   return is_locked;
 }
 
+bool LockDecisions::is_row_skipped(RowLockObserver* observer, const Table& table, ByteSpan key,
+                                   LockStrength strength) const {
+  if (recorded_.empty()) return observer != nullptr && observer->is_row_unavailable(table, key, strength);
+  return !is_recorded(hash_lock_request(table, key, strength, LockWaitPolicy::kSkipLocked));
+}
+
 Bytes LockDecisions::encode_hashes() {
   std::vector<uint64_t> hashes = std::exchange(hashes_, {});
   std::ranges::sort(hashes);
@@ -46,17 +52,15 @@ Bytes LockDecisions::encode_hashes() {
 }
 
 bool LockDecisions::is_recorded(uint64_t hash) const {
-  for (size_t begin = 0, end = recorded_.size() / sizeof(hash); begin < end;) {
-    const size_t middle = begin + (end - begin) / 2;
-    const auto middle_hash = load_unaligned<uint64_t>(recorded_.data() + middle * sizeof(hash));
-    if (middle_hash == hash) return true;
-    if (middle_hash < hash) {
-      begin = middle + 1;
-    } else {
-      end = middle;
-    }
-  }
-  return false;
+  const auto get_hash = [this](size_t index) {
+    return load_unaligned<uint64_t>(recorded_.data() + index * sizeof(uint64_t));
+  };
+  size_t count = recorded_.size() / sizeof(hash);
+  if (count == 0) return false;
+  // A binary search without a branch on the comparison, which is unpredictable for hashes.
+  size_t index = 0;
+  for (; count > 1; count -= count / 2) index += get_hash(index + count / 2) <= hash ? count / 2 : 0;
+  return get_hash(index) == hash;
 }
 
 }  // namespace redoguard::sql

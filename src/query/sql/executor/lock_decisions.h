@@ -23,6 +23,9 @@ class LockDecisions {
   // no other transaction has locks. `policy` is not kWait.
   [[nodiscard]] bool try_lock_row(RowLockObserver* observer, const Table& table, ByteSpan key,
                                   LockStrength strength, LockWaitPolicy policy);
+  // Returns true only if try_lock_row would not get the row for SKIP LOCKED. It requests no lock.
+  [[nodiscard]] bool is_row_skipped(RowLockObserver* observer, const Table& table, ByteSpan key,
+                                    LockStrength strength) const;
   // Empty if the run has reached no such clause, or has repeated its decisions.
   [[nodiscard]] Bytes encode_decisions() { return has_clause_ ? encode_hashes() : Bytes(); }
 

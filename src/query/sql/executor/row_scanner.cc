@@ -2,6 +2,7 @@
 
 #include "query/sql/executor/hidden_changes.h"
 #include "query/sql/executor/key_combinations.h"
+#include "query/sql/executor/lock_decisions.h"
 #include "query/sql/executor/value_prefetcher.h"
 #include "query/sql/table/index_entry.h"
 #include "query/sql/table/row_codec.h"
@@ -137,11 +138,18 @@ class RowScanner {
     while (cursor.advance_row()) {
       execution_.start_row();
       prefetcher.prepare_row(cursor.get_key());
-      if (!load_read_columns(cursor)) continue;
+      if (is_skipped_by_lock(cursor.get_key()) || !load_read_columns(cursor)) continue;
       if (!visit_loaded_row(cursor.get_key())) return false;
       prefetcher.finish_row();
     }
     return true;
+  }
+
+  [[nodiscard]] bool is_skipped_by_lock(ByteSpan key) const {
+    const ExecutionContext& context = execution_.context;
+    return source_.skip_locked_strength && context.lock_decisions != nullptr &&
+           context.lock_decisions->is_row_skipped(context.lock_observer, table_, key,
+                                                  *source_.skip_locked_strength);
   }
 
   // Returns false if an overflow page is missing.
@@ -229,8 +237,14 @@ class RowScanner {
       if (!range) return true;
       for (TreeCursor cursor(buffers_.store, source_.index->tree, *range, get_direction());
            cursor.advance_row();) {
-        if (const std::optional<ByteSpan> value = cursor.read_value())
-          keys.emplace_back(get_indexed_row_key(cursor.get_key(), *value));
+        const std::optional<ByteSpan> value = cursor.read_value();
+        if (!value) continue;
+        const ByteSpan key = get_indexed_row_key(cursor.get_key(), *value);
+        if (is_skipped_by_lock(key)) {
+          execution_.add_cost(WorkMeter::kRowCost);
+          continue;
+        }
+        keys.emplace_back(key);
         if (keys.size() < batch_size) continue;
         if (!visit_keys(keys)) return false;
         keys.clear();

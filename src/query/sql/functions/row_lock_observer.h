@@ -37,6 +37,11 @@ class RowLockObserver {
   }
   // Like record_requested_lock, but returns false instead if the statement would have to wait for that lock.
   [[nodiscard]] virtual bool try_row_lock(const Table& table, ByteSpan key, LockStrength strength) = 0;
+  // Returns true only if try_row_lock would return false, and then has the same effect. It requests no lock.
+  [[nodiscard]] virtual bool is_row_unavailable(const Table& /*table*/, ByteSpan /*key*/,
+                                                LockStrength /*strength*/) {
+    return false;
+  }
   // `tree` is that of a unique index or of the table. A new primary key has only its row lock.
   virtual void record_unique_key(const Table& table, const TreeId& tree, ByteSpan key,
                                  UniqueKeyAccess access) = 0;

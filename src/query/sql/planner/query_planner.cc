@@ -25,6 +25,18 @@ RegisterSet list_set_results(std::span<const SetFunction> functions) {
   return registers;
 }
 
+// Lets the table scan of `node` omit the rows that `lock` would skip. The caller ensures that the expressions
+// above the scan have no side effects.
+void push_down_skip_locked(const RowLock& lock, PlanNode& node) {
+  if (lock.wait_policy != LockWaitPolicy::kSkipLocked || lock.table->partition_key) return;
+  if (std::holds_alternative<ProjectNode>(node.operation) || std::holds_alternative<SortNode>(node.operation))
+    return push_down_skip_locked(lock, node.inputs.front());
+  auto* scan = std::get_if<TableScanNode>(&node.operation);
+  if (scan != nullptr && scan->row_key_register == lock.row_key_register &&
+      !(scan->source.filter && has_side_effects(*scan->source.filter)))
+    scan->source.skip_locked_strength = lock.strength;
+}
+
 // The part of the select list that is evaluated after ORDER BY and DISTINCT ON.
 struct LateProjection {
   std::vector<SetFunction> set_functions;
@@ -60,6 +72,8 @@ class ClausePlanner {
     if (is_distinct && query_.is_distinct_on) node = add_distinct(std::move(node), required);
     if (!late.targets.empty())
       node = add_projection(std::move(node), std::move(late.set_functions), std::move(late.targets));
+    if (has_distinct_rows && query_.locks.size() == 1 && !query_.is_volatile)
+      push_down_skip_locked(query_.locks.front(), node);
     if (!query_.locks.empty())
       node = planner_.make_node(LockNode{std::move(query_.locks), has_distinct_rows}, std::move(node));
     if (query_.offset.kind == ExpressionKind::kNull && query_.limit.kind == ExpressionKind::kNull)

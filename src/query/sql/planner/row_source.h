@@ -2,6 +2,7 @@
 
 #include <bitset>
 
+#include "query/sql/functions/row_lock_observer.h"
 #include "query/sql/table/table.h"
 
 namespace redoguard::sql {
@@ -41,6 +42,8 @@ struct RowSource {
   // A range scan decodes only the keys or only the first columns of the values, if nothing else is read.
   bool reads_key = true;
   size_t value_column_count = SIZE_MAX;
+  // Of a SKIP LOCKED clause. A range scan does not load the rows that the clause would skip.
+  std::optional<LockStrength> skip_locked_strength;
   // For a partitioned table: the key conditions and the direction in Table::partition_index.
   std::shared_ptr<RowSource> partition_conditions;
 };
