@@ -50,7 +50,8 @@ Value call_repeat(const Call& call) {
   const ByteSpan text = call.get_bytes(0);
   const size_t size = text.size() * std::max<int64_t>(call.get_integer(1), 0);
   char* data = call.arena.allocate_bytes(size);
-  for (size_t offset = 0; offset < size; offset += text.size()) text.copy(data + offset, text.size());
+  for (size_t filled_size = text.copy(data, size); filled_size < size; filled_size *= 2)
+    std::memcpy(data + filled_size, data, std::min(filled_size, size - filled_size));
   return Value::make_bytes({data, size});
 }
 
