@@ -1,6 +1,7 @@
 #include <random>
 
 #include "query/pgwire/testing/server_fixture.h"
+#include "query/program/lookup_policy.h"
 
 namespace redoguard {
 namespace {
@@ -152,6 +153,26 @@ TEST_F(CachedLookupTest, OnlyAChangeOfItsPagesMakesALookupRunElsewhere) {
   }
   connect_client().run_query("DROP TABLE accounts");
   EXPECT_EQ(connect_client().run_query(kLookup), "E(42P01) Z(I)");
+}
+
+TEST_F(CachedLookupTest, StatementSkipsTheCacheWhileItsAttemptsFail) {
+  WireClient client = connect_client();
+  client.exchange_messages(make_parse(kLookup, "failing") +
+                           make_parse("SELECT balance FROM accounts WHERE id = 2", "other") + make_sync());
+  // Returns how many of the lookups the writer has answered.
+  const auto run_lookups = [&](std::string_view name, uint32_t lookup_count) {
+    const uint64_t submission_count = engine_.get_counters().submission_count;
+    for (uint32_t index = 0; index < lookup_count; ++index) {
+      EXPECT_EQ(client.exchange_messages(make_bind({}, name) + make_execute() + make_sync()),
+                "2 D(100) C(SELECT 1) Z(I)");
+    }
+    return engine_.get_counters().submission_count - submission_count;
+  };
+  engine_.set_behavior({.is_commit_point_behind = true});
+  EXPECT_GE(run_lookups("failing", LookupPolicy::kMaxCredit), LookupPolicy::kMaxCredit);
+  engine_.set_behavior({.is_commit_point_behind = true, .has_cached_pages = true});
+  EXPECT_EQ(run_lookups("other", 100), 0);
+  EXPECT_EQ(run_lookups("failing", 100), LookupPolicy::kProbeInterval - 1);
 }
 
 TEST_F(CachedLookupTest, PreparedLookupFollowsSchemaChanges) {

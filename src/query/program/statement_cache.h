@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "query/program/call_route.h"
+#include "query/program/lookup_policy.h"
 #include "query/program/program_builder.h"
 #include "query/program/sequence_offer.h"
 #include "query/sql/executor/executor.h"
@@ -26,6 +27,7 @@ struct CachedStatement {
   uint64_t registry_generation = 0;  // In which an executor last accepted `id`.
   SequenceDemands sequence_demands;
   CallRoute call_route;
+  LookupPolicy lookup_policy;
 };
 
 // Shared by the sessions of one thread. Nothing in it decides a result. Bounded, and not thread-safe.

@@ -57,10 +57,13 @@ bool validate_pages(SessionContext& context, const CommitPoint& commit_point,
   }
 }
 
-}  // namespace
+struct CacheHit {
+  Bytes output;
+  bool has_fetched_values = false;
+};
 
-std::optional<Bytes> run_cached_lookup(SessionContext& context, const ProgramBuilder& builder,
-                                       WallTime transaction_time) {
+std::optional<CacheHit> run_validated_lookup(SessionContext& context, const ProgramBuilder& builder,
+                                             WallTime transaction_time) {
   Engine& engine = context.environment.engine;
   SnapshotSource& source = engine.get_snapshot_source();
   const std::optional<CommitPoint> commit_point = source.get_commit_point();
@@ -73,7 +76,8 @@ std::optional<Bytes> run_cached_lookup(SessionContext& context, const ProgramBui
     return std::nullopt;
   }
   // No snapshot keeps the values, so they may have been deleted.
-  if (!run.get_missing_values().empty() && !capture_statement_error([&] {
+  const bool needs_values = !run.get_missing_values().empty();
+  if (needs_values && !capture_statement_error([&] {
         run.add_missing_values(fetch_stored_values(context, run.get_missing_values(), *commit_point));
       })) {
     output = run_on_cached_pages(context, builder, transaction_time, run);
@@ -83,7 +87,25 @@ std::optional<Bytes> run_cached_lookup(SessionContext& context, const ProgramBui
   context.environment.page_fetch_budget.record_hit();
   check_standby_lag(context, *commit_point);
   confirm_read(context, *commit_point, run.get_dependencies());
-  return output;
+  return CacheHit{std::move(*output), needs_values};
+}
+
+}  // namespace
+
+std::optional<Bytes> run_cached_lookup(SessionContext& context, const ProgramBuilder& builder,
+                                       WallTime transaction_time, bool can_use_writer) {
+  const std::shared_ptr<CachedStatement> cached =
+      can_use_writer ? context.environment.statement_cache.get_statement(builder.get_statements().back())
+                     : nullptr;
+  if (cached != nullptr && !cached->lookup_policy.should_try_cache()) return std::nullopt;
+  std::optional<CacheHit> hit = run_validated_lookup(context, builder, transaction_time);
+  if (!hit) {
+    if (cached != nullptr) cached->lookup_policy.record_miss();
+    return std::nullopt;
+  }
+  // With large values the statement has run twice, so the session has saved nothing.
+  if (cached != nullptr && !hit->has_fetched_values) cached->lookup_policy.record_hit();
+  return std::move(hit->output);
 }
 
 }  // namespace redoguard

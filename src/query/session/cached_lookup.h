@@ -7,8 +7,8 @@ namespace redoguard {
 
 // Runs the last statement of `builder`, a SELECT that is alone in its transaction, on the cached pages of the
 // newest commit point. Returns the output of a program with that statement, or nullopt if it must run
-// elsewhere. Throws 57014.
+// elsewhere. If `can_use_writer`, the statement's LookupPolicy may omit the attempt. Throws 57014.
 [[nodiscard]] std::optional<Bytes> run_cached_lookup(SessionContext& context, const ProgramBuilder& builder,
-                                                     WallTime transaction_time);
+                                                     WallTime transaction_time, bool can_use_writer);
 
 }  // namespace redoguard

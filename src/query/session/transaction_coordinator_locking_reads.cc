@@ -288,11 +288,15 @@ bool TransactionCoordinator::run_point_lookup() {
   context_.set_retry_deadline();
   std::optional<Bytes> output;
   std::optional<sql::SqlError> error = capture_statement_error([&] {
+    const auto can_use_writer = [this] {
+      return is_key_lookup_ && !context_.is_on_standby &&
+             context_.environment.engine.is_commit_point_behind();
+    };
     // Any other statement is the description of another one, which only a program compares.
     if (transaction.program.get_statement_count() == 1 && gaps_.size() == 1 && gaps_.front().row_limit == 0)
-      output = run_cached_lookup(context_, transaction.program, transaction.state.start_time);
-    if (!output && is_key_lookup_ && !context_.is_on_standby &&
-        context_.environment.engine.is_commit_point_behind())
+      output =
+          run_cached_lookup(context_, transaction.program, transaction.state.start_time, can_use_writer());
+    if (!output && can_use_writer())
       output = submitter_.submit_point_lookup(transaction.program, transaction.state.start_time);
   });
   if (error) fail_round(std::move(*error), TransactionBlock::kIdle);
