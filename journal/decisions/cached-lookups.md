@@ -44,3 +44,19 @@ with four thread wake-ups and a round trip between processes on top of the clien
 ## Tests
 
 The dead-origin tests had idled for 100 ms before the death, so a probe's validity would have expired. They now read every 2 ms until the death.
+
+## Lookups of recent rows
+
+`mixed` fell from 59,000 to 50,000 payments/s with this design. Its lookups read recent payments, whose leaves are missing or have changed. Such an attempt ran the statement twice, fetched the message, waited for a validation, and then needed the writer anyway.
+
+| Option | Verdict |
+|---|---|
+| Always use the writer while the commit point is behind | A reviewer, a model, measured +14% on `mixed`. Rejected, because `primary-lookups` would lose its gain |
+| Validate before fetching the values | Not built. The second run can read further pages, so it would change the fence, and the writer's path finds the fetched value in the cache anyway |
+| One hit rate per session thread | Rejected. Lookups of balances would hide the misses of payments |
+| **A credit per statement** | Chosen. A hit adds 1 and a miss takes 1, up to 1,024; without credit one lookup in 16 tries. A hit that needed a large value adds nothing |
+
+It only omits attempts, so the validation is unchanged. On a busy machine with storage in memory, in one overloaded run each, the validator loops fell from 21.9 to 4.3 µs per payment, and the snapshot loops from 32 to 23 µs.
+The cached attempts had been 15% of the primary's session threads. `repeat()`, which the batches call and which copied each repetition separately, had been another 5%.
+
+**Cost.** After the first 1,024 misses, a cold table enters the cache up to 16 times more slowly, until half of the attempts succeed.

@@ -66,3 +66,23 @@ A session-level lock that a membership change drops silently is worse than 0A000
 An upsert through a secondary index locked only its new primary key, and a duplicate failed before it asked for any lock. Using the row's lock for duplicates
 would make an INSERT wait for a mere `FOR UPDATE`, unlike PostgreSQL, so unique keys have their own. Inside a block an INSERT runs on a snapshot.
 A trial run before each one would double its cost, so the session asks for the key only after 23505. Reading the executor for this also showed that rows appended in bulk ignored locks.
+
+## The cost of skipped rows
+
+Under saturation about 30 workers of the ledger hold locks at once. A claim loaded each of their rows before it skipped it, and the `UPDATE`, the `INSERT` and the `COMMIT` of its transaction each repeated that scan.
+
+The planner now marks the scan of a `SKIP LOCKED` query on one unpartitioned table without volatile functions. The scan asks for each key before it loads the row: the lock table in the deciding run, and the recorded decisions in a repetition.
+It only omits rows that the lock operator would drop, and that operator still takes every lock, so the objection to skipping in the scan does not apply. With a volatile function, the two kinds of run would call it for different rows.
+
+| 512 clients, busy machine, storage in memory, one run each | Before | After |
+|---|---|---|
+| The claims' share of the writer; the stored calls' | 27.5%; 43.9% | 11.6%; 55.7% |
+| Claims, µs per payment | 29 | 11 |
+| The writer, µs per payment | 104 | 92 |
+
+| Not built | Reason |
+|---|---|
+| Starting a repetition at its first claimed key | What remains of a repetition's skipped entries is about 4% of the writer. The decisions are one set for all runs of an operator, so they would need a position for each |
+| Omitting the claim from the locking reads between it and `COMMIT` | A transaction that is going to fail could then see rows of two different times |
+| Avoiding the runs that a sliced run makes the writer discard | No sliced run appears in either profile |
+| Sequence values for locking reads | The ledger's payments are commits, which have them |
