@@ -47,12 +47,15 @@ ApplyShard::ApplyShard(EventLoop& loop, ShardContext context, uint32_t worker_in
 
 ApplyShard::~ApplyShard() { loop_.announce_bulk_work(context_.settings.get_worker_memory_size()); }
 
+Scn ApplyShard::get_first_changed_scn() const {
+  return std::min(writer_.get_first_unwritten_scn(DirtyState::kChanged), buffer_.get_first_scn());
+}
+
 WriteProgress ApplyShard::get_write_progress() const {
   if (!handoff_reader_.is_complete() || writer_.get_skip_reporter().has_unrecorded_changes())
     return {context_.written_scn, context_.handoff_scn};
   const Scn formatted_scn = writer_.get_first_unwritten_scn(DirtyState::kFormatted);
-  const Scn first_scn = std::min(
-      {formatted_scn, writer_.get_first_unwritten_scn(DirtyState::kChanged), buffer_.get_first_scn()});
+  const Scn first_scn = std::min(formatted_scn, get_first_changed_scn());
   return {{first_scn.value - 1},
           {std::min(formatted_scn, archiver_.get_first_uncopied_format_scn()).value - 1}};
 }
@@ -138,8 +141,12 @@ bool ApplyShard::process_change(const ChangeReference& reference) {
     const bool needs_stored_page =
         change.header.is_format == 0 || !handoff_reader_.is_complete() || entry != nullptr;
     const bool starts_merge = should_merge(entry, change);
-    if (!starts_merge || (cached == nullptr ? needs_stored_page : cached->state == PageState::kLoading))
+    if (!starts_merge && entry == nullptr && cached != nullptr && should_write_through(*cached, change)) {
+      writer_.add_due_page(reference.page_id);
+    } else if (!starts_merge ||
+               (cached == nullptr ? needs_stored_page : cached->state == PageState::kLoading)) {
       return buffer_change(cached, reference, starts_merge);
+    }
     if ((cached == nullptr || !cached->is_unwritten()) && !writer_.can_add_dirty_page()) return false;
     if (cached == nullptr) cached = &cache_.insert_page(reference.page_id);
     if (entry != nullptr) finish_merge(*cached, *entry);
@@ -166,6 +173,13 @@ bool ApplyShard::should_merge(const ChangeBuffer::Entry* entry, const PageChange
   return change.header.is_format != 0 ||
          writer_.get_unwritten_count() + buffer_.get_waiting_count() < cache_.get_capacity() / 2 ||
          (entry != nullptr ? entry->changes.size() : 0) + change.ranges.size() > kMaxBufferedSizePerPage;
+}
+
+// A page that has not changed for a period will probably not change again in this one. Buffering the change
+// would then save no write, and cost a second read after the eviction of the page.
+bool ApplyShard::should_write_through(const CachedPage& cached, const PageChange& change) const {
+  return cached.was_sent_to_writer && cached.state == PageState::kValid && !writer_.needs_space() &&
+         change.header.previous_scn < get_first_changed_scn();
 }
 
 bool ApplyShard::buffer_change(CachedPage* cached, const ChangeReference& reference, bool starts_merge) {

@@ -43,6 +43,10 @@ class ApplyShard {
   void add_to_handoff_log(Scn scn, const PageChange& change, bool is_applied);
   // Whether a clean page should become dirty by `change`, after the buffered changes of `entry`, if any.
   [[nodiscard]] bool should_merge(const ChangeBuffer::Entry* entry, const PageChange& change) const;
+  // Whether the clean page `cached`, which has no buffered change, should be written right after `change`.
+  [[nodiscard]] bool should_write_through(const CachedPage& cached, const PageChange& change) const;
+  // The oldest change that is in the change buffer or in an unwritten page that no format has filled.
+  [[nodiscard]] Scn get_first_changed_scn() const;
   // `cached` may be nullptr.
   bool buffer_change(CachedPage* cached, const ChangeReference& reference, bool starts_merge);
   // `cached` is kLoading only for a format of a page that is not being read. `dependencies` may be nullptr.

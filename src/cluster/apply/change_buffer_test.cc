@@ -35,8 +35,44 @@ class ChangeBufferTest : public testing::Test {
     return site.last_scn;
   }
 
+  // As on a primary: the writer fetches each page before it changes it.
+  void fetch_and_change_all_pages() {
+    constexpr uint64_t kRecordPageCount = 8;
+    constexpr uint64_t kStride = 331;  // Odd, so it visits every page.
+    for (uint64_t start = 0; start < kBufferedPageCount; start += kRecordPageCount) {
+      GetCurrentPages request{site.view.applier.token, site.get_epoch(), site.last_scn};
+      std::set<uint64_t> page_ids;
+      for (uint64_t index = start; index < start + kRecordPageCount; ++index) {
+        request.page_ids.push_back({index * kStride % kBufferedPageCount});
+        page_ids.insert(request.page_ids.back().value);
+      }
+      ASSERT_TRUE(site.call_applier(request));
+      site.commit_pages(0, page_ids);
+      site.append_heartbeats();
+      site.scheduler.run_for(20ms);
+    }
+  }
+
+  void expect_current_stored_pages() {
+    ASSERT_TRUE(site.wait_until_checkpointed(site.last_scn));
+    for (const auto& [page_id, page] : site.storage.pages)
+      ASSERT_TRUE(site.is_expected_page(get_object_bytes(page).data(), page_id, site.last_scn));
+  }
+
   TestSite site;
 };
+
+TEST_F(ChangeBufferTest, ReadsColdPageOfWriterOnce) {
+  fetch_and_change_all_pages();
+  expect_current_stored_pages();
+  EXPECT_LE(site.storage.page_read_count, kBufferedPageCount * 9 / 8);
+}
+
+TEST_F(ChangeBufferTest, BuffersFurtherChangesOfWriterInOnePeriod) {
+  for (int round = 0; round < 4; ++round) fetch_and_change_all_pages();
+  expect_current_stored_pages();
+  for (const auto& [page_id, write_count] : site.storage.write_counts) ASSERT_LE(write_count, 2);
+}
 
 TEST_F(ChangeBufferTest, ReadsAndWritesColdPageOnceForSeveralChanges) {
   for (int round = 0; round < 4; ++round) ASSERT_TRUE(site.wait_until_published(change_all_pages()));

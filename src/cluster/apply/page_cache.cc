@@ -42,6 +42,7 @@ CachedPage& PageCache::insert_page(PageId page_id) {
   slot.state = PageState::kLoading;
   slot.is_referenced = false;
   slot.is_outdated = false;
+  slot.was_sent_to_writer = false;
   slot.page_id = page_id;
   slot.changed_lines = {};
   slot.stored_history.reset();

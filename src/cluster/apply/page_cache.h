@@ -26,6 +26,7 @@ struct CachedPage {
   bool is_probationary = false;
   bool is_read_queued = false;  // kLoading, and PageLoader has not started the read.
   bool is_outdated = false;     // It is in PageImages::outdated_page_ids, and no change has been applied.
+  bool was_sent_to_writer = false;
   PageId page_id;
   LineMask changed_lines;  // Since the page was loaded or copied for a write.
   VersionMetadata metadata;

@@ -101,7 +101,7 @@ void PageWriter::write_due_pages() {
     DirtyList& older = is_formatted_older ? formatted_ : changed_;
     DirtyList& newer = is_formatted_older ? changed_ : formatted_;
     if (is_write_due(older) && copy_oldest_pages(older)) continue;
-    if (copy_due_groups()) continue;
+    if (copy_due_groups() || copy_due_pages()) continue;
     if (is_write_due(newer) && copy_oldest_pages(newer)) continue;
     if (!needs_space()) break;
     if (!(prefers_formatted && copy_oldest_pages(formatted_)) && !copy_oldest_pages(changed_) &&
@@ -122,15 +122,17 @@ size_t PageWriter::get_target_page_count() const {
   return std::min<size_t>(context_.settings.io_page_count, cache_.get_capacity() / 16);
 }
 
+void PageWriter::select_page(const DirtyList& list, PageId page_id, std::vector<CachedPage*>& pages) {
+  CachedPage* page = cache_.find_page(page_id);
+  if (page == nullptr || page->dirty_state != list.state || page->is_being_written || is_write_deferred(*page))
+    return;
+  page->is_being_written = true;
+  pages.push_back(page);
+}
+
 void PageWriter::select_group(const DirtyList& list, PageId group_start, std::vector<CachedPage*>& pages) {
-  for (uint64_t index = 0; index < kGroupPageCount; ++index) {
-    CachedPage* page = cache_.find_page(PageId{group_start.value + index});
-    if (page == nullptr || page->dirty_state != list.state || page->is_being_written ||
-        is_write_deferred(*page))
-      continue;
-    page->is_being_written = true;
-    pages.push_back(page);
-  }
+  for (uint64_t index = 0; index < kGroupPageCount; ++index)
+    select_page(list, {group_start.value + index}, pages);
 }
 
 // Takes the oldest pages with their dirty neighbours, which makes the writes of a dense table sequential.
@@ -147,6 +149,14 @@ bool PageWriter::copy_due_groups() {
   std::vector<CachedPage*> pages;
   while (!due_groups_.empty() && pages.size() < get_target_page_count())
     select_group(changed_, due_groups_.extract(due_groups_.begin()).value(), pages);
+  return copy_pages(changed_, std::move(pages));
+}
+
+bool PageWriter::copy_due_pages() {
+  if (due_page_ids_.size() < get_target_page_count()) return false;
+  std::vector<CachedPage*> pages;
+  for (; !due_page_ids_.empty() && pages.size() < get_target_page_count(); due_page_ids_.pop_front())
+    select_page(changed_, due_page_ids_.front(), pages);
   return copy_pages(changed_, std::move(pages));
 }
 

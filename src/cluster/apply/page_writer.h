@@ -29,6 +29,8 @@ class PageWriter {
 
   // False: the cache has no room for another unwritten page.
   [[nodiscard]] bool can_add_dirty_page() const { return unwritten_count_ < cache_.get_capacity() * 13 / 16; }
+  // True: the cache is so full of unwritten pages that writes are urgent.
+  [[nodiscard]] bool needs_space() const;
   [[nodiscard]] size_t get_unwritten_count() const { return unwritten_count_; }
   [[nodiscard]] double get_clock() const { return clock_; }
   // `page` was clean, and its first unwritten change was made by the record `scn` at `clock`.
@@ -38,6 +40,8 @@ class PageWriter {
   void remove_merging_page() { --unwritten_count_; }
   // Writes the changed pages of the group before their period ends.
   void add_due_group(PageId group_start) { due_groups_.insert(group_start); }
+  // The same for one page, once such pages fill a request.
+  void add_due_page(PageId page_id) { due_page_ids_.push_back(page_id); }
   // `merged_period_count` as in ApplyBatch; `logged_size` is what the shard has added to the handoff log.
   void advance_redo_clock(double merged_period_count, uint64_t logged_size);
   void set_has_readers(bool has_readers) { has_readers_ = has_readers; }
@@ -77,12 +81,13 @@ class PageWriter {
 
   void advance_clock(double step);
   void handle_timer();
-  [[nodiscard]] bool needs_space() const;
   [[nodiscard]] bool is_write_due(const DirtyList& list) const;
   [[nodiscard]] size_t get_target_page_count() const;
+  void select_page(const DirtyList& list, PageId page_id, std::vector<CachedPage*>& pages);
   void select_group(const DirtyList& list, PageId group_start, std::vector<CachedPage*>& pages);
   bool copy_oldest_pages(DirtyList& list);
   bool copy_due_groups();
+  bool copy_due_pages();
   // Returns false if `pages` is empty.
   bool copy_pages(DirtyList& list, std::vector<CachedPage*> pages);
   // Whether a snapshot may need the stored version that a format of `page` has replaced unread.
@@ -106,6 +111,7 @@ class PageWriter {
   DirtyList formatted_{DirtyState::kFormatted, 1.0 / 64};
   DirtyList changed_{DirtyState::kChanged, 1};
   absl::btree_set<PageId> due_groups_;
+  std::deque<PageId> due_page_ids_;
   std::list<PendingWrite> writes_;
   size_t unwritten_count_ = 0;
   Scn page_scn_limit_;

@@ -39,6 +39,7 @@ bool QueryProcessor::advance_part(const std::shared_ptr<QueryPart>& part) {
       loader_.load_page(*page);
     }
     page->is_referenced |= query.kind == QueryKind::kCurrentPages || query.kind == QueryKind::kOldPages;
+    page->was_sent_to_writer |= query.kind == QueryKind::kCurrentPages;
     if (page->state == PageState::kLoading) {
       loading_lookups_[page_id].push_back(lookup);
     } else {
