@@ -33,6 +33,8 @@ struct ApplierSettings {
   uint32_t slice_change_count = 128;
   // The most pages in one storage request.
   uint32_t io_page_count = 128;
+  // See StorageSettings.
+  uint64_t recent_pages_size = 128 * kMebibyte;
   // A format with fewer bytes starts a page that later changes fill, so it counts as an ordinary change.
   uint32_t min_bulk_format_size = 2 * kKibibyte;
   // The checkpoint trails apply by about `checkpoint_redo_size` bytes of records, `checkpoint_stream_size`

@@ -15,6 +15,7 @@ class ChangeBufferTest : public testing::Test {
     settings.checkpoint_interval = 1h;
     settings.idle_checkpoint_interval = 10s;
     settings.handoff_log_size = 64 * kMebibyte;
+    settings.recent_pages_size = MemoryStorage::kRecentPagesSize;
     return settings;
   }
 
@@ -24,6 +25,7 @@ class ChangeBufferTest : public testing::Test {
   void SetUp() override {
     ASSERT_TRUE(site.wait_until_checkpointed(change_all_pages()));
     site.storage.page_read_count = 0;
+    site.storage.received_page_size = 0;
     site.storage.write_counts.clear();
   }
 
@@ -68,10 +70,27 @@ TEST_F(ChangeBufferTest, ReadsColdPageOfWriterOnce) {
   EXPECT_LE(site.storage.page_read_count, kBufferedPageCount * 9 / 8);
 }
 
+TEST_F(ChangeBufferTest, SendsOnlyChangedLinesOfColdPages) {
+  fetch_and_change_all_pages();
+  change_all_pages();
+  expect_current_stored_pages();
+  EXPECT_LT(site.storage.received_page_size, kBufferedPageCount * kPageSize / 2);
+}
+
+TEST_F(ChangeBufferTest, SendsWholePagesIfStorageLacksTheVersionsThatWereRead) {
+  site.storage.keeps_recent_pages = false;
+  fetch_and_change_all_pages();
+  expect_current_stored_pages();
+  EXPECT_GE(site.storage.received_page_size, kBufferedPageCount * kPageSize);
+}
+
 TEST_F(ChangeBufferTest, BuffersFurtherChangesOfWriterInOnePeriod) {
   for (int round = 0; round < 4; ++round) fetch_and_change_all_pages();
   expect_current_stored_pages();
-  for (const auto& [page_id, write_count] : site.storage.write_counts) ASSERT_LE(write_count, 2);
+  uint64_t total_write_count = 0;
+  for (const auto& [page_id, write_count] : site.storage.write_counts) total_write_count += write_count;
+  // One write after the first round, and one at the end of the period.
+  EXPECT_LE(total_write_count, kBufferedPageCount * 17 / 8);
 }
 
 TEST_F(ChangeBufferTest, ReadsAndWritesColdPageOnceForSeveralChanges) {

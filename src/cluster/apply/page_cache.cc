@@ -45,6 +45,8 @@ CachedPage& PageCache::insert_page(PageId page_id) {
   slot.was_sent_to_writer = false;
   slot.page_id = page_id;
   slot.changed_lines = {};
+  slot.read_scn.reset();
+  slot.insert_number = ++insert_count_;
   slot.stored_history.reset();
   slot.images = {};
   slot.uncached_format = {};

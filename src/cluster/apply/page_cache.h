@@ -28,7 +28,9 @@ struct CachedPage {
   bool is_outdated = false;     // It is in PageImages::outdated_page_ids, and no change has been applied.
   bool was_sent_to_writer = false;
   PageId page_id;
-  LineMask changed_lines;  // Since the page was loaded or copied for a write.
+  LineMask changed_lines;       // Since the page was loaded or copied for a write.
+  std::optional<Scn> read_scn;  // Of the version that was loaded, until the page is copied for a write.
+  uint64_t insert_number = 0;   // PageCache::get_insert_count when it got its slot.
   VersionMetadata metadata;
   ImageChain images;
   // Until the page is written: the before-image of a format that found the page uncached.
@@ -64,6 +66,7 @@ class PageCache {
   // The cached pages whose version is newer than `scn`.
   [[nodiscard]] std::vector<PageId> list_pages_after(Scn scn) const;
   [[nodiscard]] size_t get_capacity() const { return memory_.size() / kPageSize; }
+  [[nodiscard]] uint64_t get_insert_count() const { return insert_count_; }
 
  private:
   [[nodiscard]] Page* get_slot_page(const CachedPage& slot) const {
@@ -76,6 +79,7 @@ class PageCache {
   MappedMemory memory_;
   std::vector<CachedPage> slots_;  // Never reallocated.
   size_t clock_index_ = 0;
+  uint64_t insert_count_ = 0;
   std::deque<CachedPage*> probationary_slots_;  // Oldest first.
   absl::flat_hash_map<PageId, CachedPage*> index_;
 };

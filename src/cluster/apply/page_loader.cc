@@ -109,6 +109,7 @@ void PageLoader::install_page(CachedPage& page, ByteSpan image) {
   }
   std::memcpy(static_cast<void*>(page.page), image.data(), kPageSize);
   page.state = PageState::kValid;
+  page.read_scn = page.page->header.scn;
   page.metadata.dependencies = ScnVector::make_uniform(page.page->header.scn, context_.stream_count);
 }
 

@@ -124,7 +124,8 @@ size_t PageWriter::get_target_page_count() const {
 
 void PageWriter::select_page(const DirtyList& list, PageId page_id, std::vector<CachedPage*>& pages) {
   CachedPage* page = cache_.find_page(page_id);
-  if (page == nullptr || page->dirty_state != list.state || page->is_being_written || is_write_deferred(*page))
+  if (page == nullptr || page->dirty_state != list.state || page->is_being_written ||
+      is_write_deferred(*page))
     return;
   page->is_being_written = true;
   pages.push_back(page);
@@ -174,7 +175,11 @@ bool PageWriter::copy_pages(DirtyList& list, std::vector<CachedPage*> pages) {
     write.newest_scn = std::max(write.newest_scn, page->page->header.scn);
     page->dirty_state = DirtyState::kClean;
     const LineMask changed_lines = std::exchange(page->changed_lines, {});
-    if (list.state == DirtyState::kChanged) write.request.changed_lines.push_back(changed_lines);
+    const std::optional<Scn> read_scn = std::exchange(page->read_scn, std::nullopt);
+    if (list.state == DirtyState::kChanged) {
+      write.request.changed_lines.push_back(changed_lines);
+      write.read_scns.push_back(read_scn);
+    }
     list.pages.erase({page->first_dirty_scn, page->page_id});
   }
   write.request.token = context_.token;
@@ -238,11 +243,36 @@ void PageWriter::send_covered_writes() {
     if (write->is_in_flight || write->is_reading_replaced_pages) continue;
     if (!write->archive_sequence) write->archive_sequence = archiver_.get_end_sequence();
     if (archiver_.request_copy(*write->archive_sequence) || write->newest_scn > page_scn_limit_) continue;
-    write->is_in_flight = true;
-    storage_.send_request(
-        write->request, context_.settings.storage_timeout,
-        [this, write](const Result<EmptyResponse>& response) { finish_write(write, response); });
+    send_write(write);
   }
+}
+
+// The margin is for workers that read more than their share.
+bool PageWriter::was_read_recently(const CachedPage& page) const {
+  const ApplierSettings& settings = context_.settings;
+  return (cache_.get_insert_count() - page.insert_number) * kPageSize * settings.worker_count <
+         settings.recent_pages_size * 3 / 4;
+}
+
+void PageWriter::send_write(std::list<PendingWrite>::iterator write) {
+  write->is_in_flight = true;
+  std::vector<std::optional<Scn>> base_scns = std::exchange(write->read_scns, {});
+  for (size_t index = 0; index < base_scns.size(); ++index) {
+    if (!was_read_recently(*write->pages[index])) base_scns[index].reset();
+  }
+  const Duration timeout = context_.settings.storage_timeout;
+  if (std::ranges::none_of(base_scns, &std::optional<Scn>::has_value)) {
+    return storage_.send_request(write->request, timeout,
+                                 std::bind_front(&PageWriter::finish_write, this, write));
+  }
+  storage_.send_request(omit_unchanged_lines(write->request, std::move(base_scns)), timeout,
+                        [this, write](const Result<EmptyResponse>& response) {
+                          if (response || response.error().code != ErrorCode::kNotFound)
+                            return finish_write(write, response);
+                          write->is_in_flight = false;
+                          send_covered_writes();
+                          report_if_drained();
+                        });
 }
 
 void PageWriter::finish_write(std::list<PendingWrite>::iterator write,

@@ -9,7 +9,7 @@
 #include "cluster/apply/shard_protocol.h"
 #include "cluster/apply/skip_reporter.h"
 #include "cluster/apply/version_archiver.h"
-#include "common/protocol/storage_messages.h"
+#include "common/protocol/page_line_messages.h"
 
 namespace redoguard {
 
@@ -72,6 +72,7 @@ class PageWriter {
   struct PendingWrite {
     WritePages request;
     std::vector<CachedPage*> pages;
+    std::vector<std::optional<Scn>> read_scns;  // As in CachedPage. Empty after the first attempt.
     Scn first_dirty_scn = kMaxScn;
     Scn newest_scn;
     std::optional<uint64_t> archive_sequence;  // Follows the versions that this write replaces.
@@ -94,6 +95,9 @@ class PageWriter {
   [[nodiscard]] bool is_predecessor_needed(const CachedPage& page) const;
   [[nodiscard]] bool is_write_deferred(const CachedPage& page) const;
   void read_replaced_pages(PendingWrite& write);
+  // Whether storage probably still has the version of `page` that was loaded.
+  [[nodiscard]] bool was_read_recently(const CachedPage& page) const;
+  void send_write(std::list<PendingWrite>::iterator write);
   void finish_write(std::list<PendingWrite>::iterator write, const Result<EmptyResponse>& response);
   void report_if_drained();
 

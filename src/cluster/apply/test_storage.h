@@ -5,6 +5,7 @@
 
 #include "cluster/apply/test_redo.h"
 #include "cluster/storage/pages/page_handoff_log.h"
+#include "cluster/storage/pages/recent_pages.h"
 #include "common/base/check.h"
 #include "common/protocol/version_messages.h"
 
@@ -14,6 +15,8 @@ namespace redoguard {
 // breaks a rule of the data files.
 class MemoryStorage {
  public:
+  static constexpr uint64_t kRecentPagesSize = 4 * kMebibyte;
+
   MemoryStorage(EventLoop& redo_loop, EventLoop& page_loop, StreamIndex stream_count)
       : tails(stream_count),
         redo_server_(redo_loop, Service::kStorage),
@@ -28,6 +31,7 @@ class MemoryStorage {
     serve_request<RecordPageMismatch>(redo_server_);
     serve_request<ReadPages>(page_server_);
     serve_request<WritePages>(page_server_);
+    serve_request<WritePageLines>(page_server_);
     serve_request<RecordSkippedChanges>(page_server_);
     serve_request<OpenVersions>(page_server_);
     serve_request<WriteVersions>(page_server_);
@@ -86,6 +90,8 @@ class MemoryStorage {
   uint64_t checkpoint_read_count = 0;
   uint64_t page_read_count = 0;
   uint64_t page_read_request_count = 0;
+  uint64_t received_page_size = 0;  // The payloads of all page writes.
+  bool keeps_recent_pages = true;
 
   std::map<PageId, uint64_t> write_counts;
   std::set<PageId> rejected_page_ids;  // Of the writes that `fails_page_writes` rejected.
@@ -210,7 +216,9 @@ class MemoryStorage {
       const auto page = pages.find(request.page_ids[index]);
       if (page != pages.end()) store_unaligned(&images[index * kPageSize], page->second);
     }
-    return PageImages{SharedBytes(std::move(images)), request.page_ids, {}, {}, {outdated_page_ids}};
+    PageImages response{SharedBytes(std::move(images)), request.page_ids, {}, {}, {outdated_page_ids}};
+    if (keeps_recent_pages) recent_pages_.add_pages(response);
+    return response;
   }
 
   Result<EmptyResponse> execute_request(const RecordPageMismatch& request) {
@@ -225,7 +233,17 @@ class MemoryStorage {
     return EmptyResponse{};
   }
 
+  Result<EmptyResponse> execute_request(const WritePageLines& request) {
+    received_page_size += request.write.pages.size();
+    return recent_pages_.complete_pages(request).and_then(std::bind_front(&MemoryStorage::write_pages, this));
+  }
+
   Result<EmptyResponse> execute_request(const WritePages& request) {
+    received_page_size += request.pages.size();
+    return write_pages(request);
+  }
+
+  Result<EmptyResponse> write_pages(const WritePages& request) {
     if (request.token != applier_token) return make_error(ErrorCode::kFenced, "token={}", request.token);
     if (fails_page_writes) {
       rejected_page_ids.insert(request.page_ids.begin(), request.page_ids.end());
@@ -253,6 +271,7 @@ class MemoryStorage {
   }
 
   std::vector<std::shared_ptr<Bytes>> streams_;
+  storage::RecentPages recent_pages_{kRecentPagesSize};
   RpcServer redo_server_;
   RpcServer page_server_;
 };

@@ -62,6 +62,8 @@ struct StorageSettings {
   uint64_t max_frame_index_size = 32 * kMebibyte;
   // Memory per stream for its newest bytes, once clients read the values in them.
   uint64_t recent_values_size = 32 * kMebibyte;
+  // Memory for the pages of the applier's last reads, of which it then sends only the changed lines.
+  uint64_t recent_pages_size = 128 * kMebibyte;
   // Pages that share one flush; also the capacity of the double-write file.
   uint64_t page_batch_size = 8 * kMebibyte;
   // The writes of a batch are spread over this time, unless there is a backlog.
@@ -105,6 +107,7 @@ struct StorageSettings {
     settings.spare_lifetime = 2s;
     settings.max_frame_index_size = 2 * kKibibyte;
     settings.recent_values_size = 32 * kKibibyte;
+    settings.recent_pages_size = 256 * kKibibyte;
     settings.page_batch_size = 64 * kKibibyte;
     settings.page_scn_log_size = 32 * kKibibyte;
     settings.page_scn_cache_size = 8 * kKibibyte;

@@ -23,6 +23,10 @@ uint64_t get_handoff_log_size(const Config& config) {
                     scale_with_cache(config, ApplierSettings().handoff_log_size));
 }
 
+uint64_t get_recent_pages_size(const Config& config) {
+  return std::min(config.cache_size / 4, StorageSettings().recent_pages_size);
+}
+
 bool has_automatic_snapshot_retention(const Config& config) {
   return config.snapshot_retention == UINT64_MAX;
 }
@@ -39,6 +43,7 @@ StorageSettings make_storage_settings(const Config& config) {
     settings.unconditional_versions_size = ApplierSettings().version_store_size;
   settings.page_scn_cache_size = config.cache_size / 16;
   settings.recent_values_size = std::min(settings.recent_values_size, config.cache_size / 32);
+  settings.recent_pages_size = get_recent_pages_size(config);
   settings.max_spare_redo_size = std::min(settings.max_spare_redo_size, config.redo_retention);
   return settings;
 }
@@ -53,6 +58,7 @@ InstanceSettings make_instance_settings(const Config& config) {
   settings.writer.max_plain_leaf_count = std::max(config.cache_size / 32 / kPageSize, kMinPlainLeafLimit);
   settings.snapshot.cache_size = config.cache_size / 8;
   settings.applier.handoff_log_size = get_handoff_log_size(config);
+  settings.applier.recent_pages_size = get_recent_pages_size(config);
   settings.applier.change_buffer_size =
       std::min(scale_with_cache(config, settings.applier.change_buffer_size), config.cache_size / 4);
   settings.applier.frame_queue_size =

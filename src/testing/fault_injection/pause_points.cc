@@ -12,6 +12,7 @@
 
 #include "cluster/shipping/messages.h"
 #include "common/protocol/checkpoint_messages.h"
+#include "common/protocol/page_line_messages.h"
 #include "common/protocol/snapshot_hold_messages.h"
 #include "common/runtime/client_connection.h"
 #include "testing/fault_injection/loop_stall.h"
@@ -42,6 +43,7 @@ std::string_view get_request_name(uint16_t type) {
     case SourceRead<ReadPages>::kType:
       return "ReadPages";
     case WritePages::kType:
+    case WritePageLines::kType:
       return "WritePages";
     case ReadCheckpoint::kType:
       return "ReadCheckpoint";

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/protocol/handoff_messages.h"
+#include "common/protocol/page_line_messages.h"
 
 namespace redoguard {
 namespace {
@@ -224,7 +225,9 @@ void FaultInjector::end_fault(uint64_t fault_id) {
 }
 
 void FaultInjector::observe_message(const Host& source, const Host& destination, const Message& message) {
-  const uint16_t step_type = message.type == BeginCopy::kType ? UpdateSiteRecord::kType : message.type;
+  uint16_t step_type = message.type;
+  if (step_type == BeginCopy::kType) step_type = UpdateSiteRecord::kType;
+  if (step_type == WritePageLines::kType) step_type = WritePages::kType;
   if (step_type == UpdateSiteRecord::kType || step_type == SetSiteVerification::kType) ++role_step_count_;
   if (source == operator_.get_host() &&
       (step_type == UpdateSiteRecord::kType || step_type == ResetStreams::kType))

@@ -152,6 +152,7 @@ void PageService::route_request(RequestRouter& router, Handler& handler) {
 void PageService::route_requests(RequestRouter& router) {
   route_request<ReadPages>(router, store_);
   route_request<WritePages>(router, store_);
+  route_request<WritePageLines>(router, store_);
   route_request<RecordSkippedChanges>(router, store_);
   route_request<ListStoredPages>(router, store_);
   route_request<ProbeDataFiles>(router, store_);

@@ -86,6 +86,7 @@ PageStore::PageStore(DiskClient& disk, const StorageSettings& settings,
       files_(disk, settings),
       scn_index_(disk, settings, reserve_),
       handoff_log_(settings.max_handoff_log_size),
+      recent_pages_(settings.recent_pages_size),
       invalid_pages_(disk, reporter_),
       write_finished_(disk.get_loop()) {}
 
@@ -477,6 +478,8 @@ Task<> PageStore::run_read(ReadPages request, ResultCallback<PageImages> callbac
   if (request.omits_unused_pages || request.unchanged_scn != Scn{})
     omit_pages(request, database_id_, std::move(unchanged_scns), pages, images);
   images.pages = SharedBytes(std::move(pages));
+  // With omitted pages, the buffer would be larger than its size.
+  if (request.token && !request.omits_unused_pages) recent_pages_.add_pages(images);
   callback(std::move(images));
 }
 
@@ -602,6 +605,14 @@ void PageStore::serve_request(WritePages request, ResultCallback<EmptyResponse> 
     return callback(tl::unexpected(validity.error()));
   handoff_log_.discard_unless_open();
   enqueue_write(std::move(request), std::move(callback));
+}
+
+void PageStore::serve_request(WritePageLines request, ResultCallback<EmptyResponse> callback) {
+  Result<WritePages> write = validate_page_ids(request.write.page_ids).and_then([&] {
+    return recent_pages_.complete_pages(std::move(request));
+  });
+  if (!write) return callback(tl::unexpected(write.error()));
+  serve_request(std::move(*write), std::move(callback));
 }
 
 void PageStore::serve_request(RecordSkippedChanges request, ResultCallback<EmptyResponse> callback) {

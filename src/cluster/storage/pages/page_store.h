@@ -5,6 +5,7 @@
 #include "cluster/storage/integrity/invalid_pages.h"
 #include "cluster/storage/pages/page_handoff_log.h"
 #include "cluster/storage/pages/page_scn_index.h"
+#include "cluster/storage/pages/recent_pages.h"
 #include "common/protocol/probe_messages.h"
 #include "common/protocol/storage_messages.h"
 
@@ -78,6 +79,7 @@ class PageStore {
   void serve_request(ProbeDataFiles request, ResultCallback<EmptyResponse> callback);
   void serve_request(ReadPages request, ResultCallback<PageImages> callback);
   void serve_request(WritePages request, ResultCallback<EmptyResponse> callback);
+  void serve_request(WritePageLines request, ResultCallback<EmptyResponse> callback);
   void serve_request(RecordSkippedChanges request, ResultCallback<EmptyResponse> callback);
   void serve_request(const OpenHandoffLog& request,
                      const ResultCallback<std::vector<HandoffSegment>>& callback);
@@ -148,6 +150,7 @@ class PageStore {
   PageFiles files_;
   PageScnIndex scn_index_;
   PageHandoffLog handoff_log_;
+  RecentPages recent_pages_;
   std::optional<FencingToken> token_;
   bool is_writer_applier_ = false;
   uint64_t writer_sequence_ = 0;

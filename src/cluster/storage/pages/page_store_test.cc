@@ -46,6 +46,63 @@ TEST_F(PageTest, RefusesInvalidWrites) {
             ErrorCode::kInvalidArgument);
 }
 
+class PageLinesTest : public PageTest {
+ protected:
+  void SetUp() override {
+    PageTest::SetUp();
+    ASSERT_TRUE(site.send_request(make_page_write({{1}}, 1)));
+    auto page = load_unaligned<Page>(make_test_page({1}, 1).data());
+    const Scn base_scn = std::exchange(page.header.scn, Scn{2});
+    ++page.body[1000];
+    seal_page(page, page.header.database_id, {1});
+    expected_pages = Bytes(get_object_bytes(page)) + make_test_page({2}, 2);
+    LineMask lines;
+    lines.add_range(sizeof(PageHeader) + 1000, 1);
+    request = omit_unchanged_lines(
+        {view.applier.token, false, {{1}, {2}}, SharedBytes(expected_pages), {lines, LineMask::make_full()}},
+        {base_scn, std::nullopt});
+  }
+
+  void read_as_applier(PageId page_id) {
+    ASSERT_TRUE(site.send_request(ReadPages{{page_id}, view.applier.token}));
+  }
+
+  Bytes expected_pages;
+  WritePageLines request;
+};
+
+TEST_F(PageLinesTest, CompletesPagesFromTheReadsOfTheApplier) {
+  EXPECT_EQ(request.write.pages.size(), 2 * LineMask::kLineSize + kPageSize);
+  read_as_applier({1});
+  ASSERT_TRUE(site.send_request(request));
+  restart_and_open();
+  EXPECT_EQ(read_page({1}) + read_page({2}), expected_pages);
+}
+
+TEST_F(PageLinesTest, RefusesBaseThatIsNotInMemory) {
+  EXPECT_EQ(get_error_code(site.send_request(request)), ErrorCode::kNotFound);
+  read_as_applier({1});
+  WritePageLines other_base = request;
+  other_base.base_scns[0] = Scn{7};
+  EXPECT_EQ(get_error_code(site.send_request(other_base)), ErrorCode::kNotFound);
+  for (uint64_t index = 0; index < site.settings.recent_pages_size / kPageSize; ++index)
+    read_as_applier({100 + index});
+  EXPECT_EQ(get_error_code(site.send_request(request)), ErrorCode::kNotFound);
+  EXPECT_EQ(read_page({2}), Bytes(kPageSize, '\0'));
+}
+
+TEST_F(PageLinesTest, RefusesLinesThatDoNotGiveTheSealedPage) {
+  read_as_applier({1});
+  WritePageLines other_line = request;
+  other_line.write.changed_lines[0] = {{3}};
+  EXPECT_EQ(get_error_code(site.send_request(other_line)), ErrorCode::kCorruption);
+  request.write.changed_lines[0] = LineMask::make_full();
+  EXPECT_EQ(get_error_code(site.send_request(request)), ErrorCode::kInvalidArgument);
+  request.write.changed_lines.clear();
+  EXPECT_EQ(get_error_code(site.send_request(request)), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(read_page({1}), make_test_page({1}, 1));
+}
+
 TEST_F(PageTest, RepairsTornPageFromDoubleWriteFile) {
   ASSERT_TRUE(site.send_request(make_page_write({{1}}, 1)));
   site.crash_storage();
