@@ -12,7 +12,7 @@ SELECT_ALL = "SELECT id, debtor, message FROM payments ORDER BY id"
 
 
 def test_random_keys_survive_changes_and_a_failover(start_cluster):
-    cluster = start_cluster(instance_count=2, cache_size="64MiB")
+    cluster = start_cluster(instance_count=2, cache_size="6MiB")
     generator = random.Random(1)
     rows = {}
 

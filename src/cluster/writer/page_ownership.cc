@@ -16,6 +16,10 @@ constexpr size_t kEvictionStepCount = 1024;
 constexpr size_t kMaxEvictionVisitCount = 4096;
 constexpr double kMaxFormattedCacheFraction = 1.0 / 16;
 constexpr size_t kFillingPageCount = 16;
+// The miss score rises if more than one in this many programs loads a page. About there, a load costs the
+// writer as much as the buckets that would save it.
+constexpr uint32_t kMissWeight = 16;
+constexpr uint32_t kMaxMissScore = 1024 * kMissWeight;
 // An outdated hint makes its holder request the page, which renews this time.
 constexpr Duration kHintLifetime = 1s;
 
@@ -52,6 +56,7 @@ void PageOwnership::change_membership(const SiteView& view) {
   unsent_hints_.clear();
   unsent_loads_.clear();
   failed_loads_.clear();
+  miss_score_ = 0;
   applier_.emplace(loop_, Address{site_, view.applier.instance, Service::kApplier});
   applier_token_ = view.applier.token;
   epoch_ = view.record.configuration.epoch;
@@ -204,6 +209,11 @@ void PageOwnership::send_accepted_hints(Scn accepted_scn) {
 void PageOwnership::start_load(WriterPage& page) {
   page.state = State::kLoading;
   unsent_loads_.push_back(page.page_id);
+  if (pages_.size() >= capacity_) miss_score_ = std::min(miss_score_ + kMissWeight, kMaxMissScore);
+}
+
+size_t PageOwnership::get_max_plain_leaf_count() const {
+  return std::max(settings_.max_plain_leaf_count, miss_score_ > kMaxMissScore / 2 ? 0 : capacity_);
 }
 
 void PageOwnership::send_page_loads() {

@@ -64,7 +64,11 @@ class PageOwnership {
   void send_pages(Scn accepted_scn);
   void send_page_loads();
   void evict_pages();
-  [[nodiscard]] const WriterSettings& get_settings() const { return settings_; }
+  // Call once per program.
+  void count_program() { miss_score_ -= std::min<uint32_t>(miss_score_, 1); }
+  // See RunControl. Buckets cost time and redo, so a tree that would fit into the cache gets them only while
+  // it competes with others: while many programs miss the full cache.
+  [[nodiscard]] size_t get_max_plain_leaf_count() const;
   [[nodiscard]] size_t get_capacity() const { return capacity_; }
   [[nodiscard]] size_t get_page_count() const { return pages_.size(); }
   [[nodiscard]] uint64_t get_transfer_count() const { return transfer_count_; }
@@ -129,6 +133,7 @@ class PageOwnership {
   std::vector<PageId> unsent_loads_;
   std::vector<PageId> failed_loads_;
   std::unique_ptr<Timer> retry_timer_;
+  uint32_t miss_score_ = 0;  // Rises with each load into the full cache, and falls with each program.
   uint64_t last_generation_ = 0;
   uint64_t transfer_count_ = 0;
   uint64_t transfer_wait_count_ = 0;

@@ -129,5 +129,24 @@ TEST(EvictionTest, KeepsReusedPagesBesideAStreamOfFormattedOnes) {
   for (const PageId page_id : reused_page_ids) EXPECT_NE(instance.ownership.find_page(page_id), nullptr);
 }
 
+TEST(PlainLeafLimitTest, IsBelowTheCapacityOnlyWhileProgramsMissTheFullCache) {
+  Environment environment(1);
+  TestInstance instance(environment, {1});
+  instance.settings.max_plain_leaf_count = 32;
+  PageId next_page_id;
+  const auto load_pages = [&](int page_count, int programs_per_page) {
+    for (int page_index = 0; page_index < page_count; ++page_index) {
+      while (get_home_stream(next_page_id, 2) != 0) ++next_page_id.value;
+      instance.ownership.request_page({next_page_id.value++});
+      for (int index = 0; index < programs_per_page; ++index) instance.ownership.count_program();
+    }
+    return instance.ownership.get_max_plain_leaf_count();
+  };
+  EXPECT_EQ(load_pages(1024, 1), 1024);
+  EXPECT_EQ(load_pages(4096, 20), 1024);
+  EXPECT_EQ(load_pages(1024, 4), 32);
+  EXPECT_EQ(load_pages(128, 100), 1024);
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -10,7 +10,8 @@ struct WriterSettings {
   // Added to that while another instance is the applier, so that the own one needs no memory.
   uint64_t applier_cache_size = 0;
 
-  size_t max_plain_leaf_count = 16384;  // See RunControl.
+  // See RunControl. It applies while many programs miss the full cache.
+  size_t max_plain_leaf_count = 16384;
 
   // A program runs in slices if it is larger than this, or does more work; see RunControl::count_work.
   uint64_t max_unsliced_size = kMebibyte;

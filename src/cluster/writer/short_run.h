@@ -44,7 +44,7 @@ class ShortRun final : public WriterRun {
   void prefetch_values(std::span<const ValueReference> references) override;
   void count_work(size_t unit_count) override;
   [[nodiscard]] size_t get_max_plain_leaf_count() const override {
-    return ownership_.get_settings().max_plain_leaf_count;
+    return ownership_.get_max_plain_leaf_count();
   }
   [[nodiscard]] bool should_skip_optional_page(PageId page_id) override {
     return transaction_ != nullptr && is_optional_page_damaged(*transaction_, ownership_, page_id);

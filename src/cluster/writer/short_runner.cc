@@ -65,6 +65,7 @@ void ShortRunner::prepare_batch(Batch& batch) {
 }
 
 void ShortRunner::run_transaction(WriterTransaction& transaction, std::optional<size_t> prepared_index) {
+  if (transaction.run_count == 0) context_.ownership.count_program();
   if (++transaction.run_count > kMaxNextStreamRunCount) transaction.uses_next_stream = false;
   transaction.was_unblocked = false;
   clear_buffer(output_, kMebibyte);

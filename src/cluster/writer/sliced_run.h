@@ -67,7 +67,7 @@ class SlicedRun final : public WriterRun {
   void count_work(size_t unit_count) override;
   void count_memory(int64_t size_delta) override { overlay_size_ += size_delta; }
   [[nodiscard]] size_t get_max_plain_leaf_count() const override {
-    return writer_.settings.max_plain_leaf_count;
+    return writer_.ownership.get_max_plain_leaf_count();
   }
   // A page that was only read keeps its lock, but may lose its content.
   bool release_memory() override;
