@@ -1,6 +1,9 @@
 #include "platform/io/payload_compression.h"
 
 #include <lz4.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
 
 #include <utility>
 
@@ -20,6 +23,18 @@ std::optional<SharedBytes> PayloadCompressor::compress_payload(ByteSpan payload)
   if (size > 0) return SharedBytes(buffer, {buffer.get(), sizeof(uint32_t) + size});
   skip_size_ = kSkipFactor * payload.size();
   return std::nullopt;
+}
+
+bool is_faster_than_compression(int descriptor) {
+  constexpr uint64_t kCompressedBytesPerSecond = 500'000'000;
+  // The start of the kernel's tcp_info. That of the C library ends before tcpi_delivery_rate.
+  struct {
+    char earlier_fields[160];
+    uint64_t delivery_rate;
+  } info{};
+  socklen_t size = sizeof(info);
+  return ::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         info.delivery_rate >= kCompressedBytesPerSecond;
 }
 
 std::optional<SharedBytes> decompress_payload(ByteSpan compressed) {

@@ -25,6 +25,10 @@ class PayloadCompressor {
   size_t skip_size_ = 0;
 };
 
+// Whether the TCP socket `descriptor` has delivered bytes faster than they could be compressed. False if the
+// kernel has no estimate.
+[[nodiscard]] bool is_faster_than_compression(int descriptor);
+
 // Returns nothing if `compressed` is not a result of compress_payload.
 [[nodiscard]] std::optional<SharedBytes> decompress_payload(ByteSpan compressed);
 

@@ -5,6 +5,8 @@
 
 #include <random>
 
+#include "platform/io/socket_stream.h"
+
 namespace redoguard {
 namespace {
 
@@ -20,6 +22,13 @@ TEST(PayloadCompressionTest, SkipsPayloadsAfterAnIncompressibleOne) {
   const SharedBytes compressed = compressor.compress_payload(zeros).value();
   EXPECT_LT(compressed.size(), 100);
   EXPECT_EQ(decompress_payload(compressed.get_span()).value().get_span(), zeros);
+}
+
+TEST(PayloadCompressionTest, LinkWithoutARateEstimateIsNotFast) {
+  asio::io_context context;
+  TcpSocket socket(context.get_executor(), asio::ip::tcp::v4());
+  EXPECT_FALSE(is_faster_than_compression(socket.native_handle()));
+  EXPECT_FALSE(is_faster_than_compression(-1));
 }
 
 TEST(PayloadCompressionTest, RejectsMalformedAndOversizedPayloads) {

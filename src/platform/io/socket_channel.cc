@@ -26,7 +26,6 @@ void SocketChannel::start_transfer(AuthenticatedSocket socket) {
   if (is_closed()) return;
   on_cancellation_ = nullptr;
   socket_ = std::move(socket);
-  if (socket_.tls) output_.set_compression_scope(compression_scope_);
   watched_events_ = EPOLLIN;
   if (!get_loop().change_watch(EPOLL_CTL_ADD, socket_.descriptor, watched_events_, this))
     return fail_channel();
@@ -36,6 +35,11 @@ void SocketChannel::start_transfer(AuthenticatedSocket socket) {
 
 void SocketChannel::send_message(Message message) {
   if (watched_events_ == EPOLLIN) output_timer_->start_after(0ns);
+  if (socket_.tls && compression_scope_ != CompressionScope::kNone &&
+      message.payload.size() >= PayloadCompressor::kMinSize) {
+    const bool is_link_fast = is_faster_than_compression(socket_.descriptor.get_number());
+    output_.set_compression_scope(is_link_fast ? CompressionScope::kNone : compression_scope_);
+  }
   output_.append_message(std::move(message));
 }
 

@@ -17,7 +17,8 @@ struct AuthenticatedSocket {
 // Moves the messages of one connection through a socket. Messages queue until start_transfer.
 class SocketChannel final : public Channel, private DescriptorWatcher {
  public:
-  // `compression_scope` applies only if the connection uses TLS, as those between machines do.
+  // `compression_scope` applies only if the connection uses TLS, as those between machines do, and
+  // while it is slower than compression.
   SocketChannel(LoopThread& loop, std::shared_ptr<ReceiveBufferPool> pool,
                 CompressionScope compression_scope);
 

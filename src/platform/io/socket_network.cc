@@ -182,8 +182,9 @@ void SocketNetwork::authenticate_client(const SetupPointer& setup) {
   const auto service = registry_.find_service(setup->hello.service);
   if (!service) return;
   // The applier's notifications would be compressed again for each subscriber.
-  const CompressionScope scope =
-      setup->hello.service == Service::kApplier ? CompressionScope::kResponses : CompressionScope::kNone;
+  const bool serves_pages =
+      setup->hello.service == Service::kApplier || setup->hello.service == Service::kPageStorage;
+  const CompressionScope scope = serves_pages ? CompressionScope::kResponses : CompressionScope::kNone;
   setup->callback = [this, service, scope, hello = setup->hello,
                      token = setup->token](const std::shared_ptr<AuthenticatedSocket>& socket) {
     if (!socket) return;
