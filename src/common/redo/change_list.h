@@ -14,7 +14,8 @@ inline void append_listed_change(Bytes& list, Scn scn, const PageChange& change)
   char* output = list.data() + offset;
   store_unaligned(output, scn);
   store_unaligned(output + sizeof(scn), change.header);
-  std::ranges::copy(change.ranges, output + kMinListedChangeSize);
+  // In GCC 12, std::ranges::copy would copy single bytes.
+  change.ranges.copy(output + kMinListedChangeSize, change.ranges.size());
 }
 
 struct ListedChange {

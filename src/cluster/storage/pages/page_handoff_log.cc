@@ -22,7 +22,7 @@ Bytes combine_changes(ByteSpan changes) {
     last_scn = scn;
     while (!change.ranges.empty()) {
       const ByteRange range = take_byte_range(change.ranges);
-      std::ranges::copy(range.bytes, body.data() + range.offset);
+      range.bytes.copy(body.data() + range.offset, range.bytes.size());
       std::fill_n(mask.data() + range.offset, range.bytes.size(), '\1');
     }
   }
@@ -124,6 +124,15 @@ bool PageHandoffLog::add_changes(ByteSpan changes) {
     for (; count < kGroupSize && !changes.empty(); ++count) {
       const PageId page_id = (group[count] = take_listed_change(changes)).change.header.page_id;
       buckets_[get_partition_index(page_id, kHandoffBucketCount)].prefetch(page_id);
+    }
+    for (const ListedChange& listed : std::span(group).first(count)) {
+      const PageId page_id = listed.change.header.page_id;
+      const Bucket& bucket = buckets_[get_partition_index(page_id, kHandoffBucketCount)];
+      if (const auto entry = bucket.find(page_id); entry != bucket.end()) {
+        const char* end = entry->second.changes.data() + entry->second.changes.size();
+        __builtin_prefetch(end, 1);
+        __builtin_prefetch(end + kMinListedChangeSize + listed.change.ranges.size(), 1);
+      }
     }
     for (const ListedChange& listed : std::span(group).first(count)) {
       if (!add_change(listed)) return false;

@@ -50,7 +50,7 @@ Result<WritePages> RecentPages::complete_pages(WritePageLines request) const {
     pages.append(base->second, kPageSize);
     char* page = &pages[pages.size() - kPageSize];
     write.changed_lines[index].visit_offsets(
-        [&](size_t offset) { std::ranges::copy(take_bytes(LineMask::kLineSize), page + offset); });
+        [&](size_t offset) { take_bytes(LineMask::kLineSize).copy(page + offset, LineMask::kLineSize); });
   }
   if (payload_size != write.pages.size()) {
     return make_error(ErrorCode::kInvalidArgument, "payload_size={} does not match expected_size={}",
