@@ -1,4 +1,5 @@
 #include "cluster/storage/test_fixture.h"
+#include "common/protocol/page_line_messages.h"
 
 namespace redoguard::storage {
 namespace {
