@@ -17,6 +17,12 @@ CREATE FUNCTION trace_row() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE r rec
 CREATE TRIGGER trace_row BEFORE INSERT ON traced FOR EACH ROW EXECUTE FUNCTION trace_row()
 INSERT INTO traced VALUES (1), (2)
 SELECT count(*) FROM staging
+CREATE FUNCTION get_label(n int) RETURNS text LANGUAGE sql AS 'SELECT n::text'
+DO $$ DECLARE r record; BEGIN SELECT 1 AS a INTO r; RAISE LOG '%', get_label(1) || r::text; END $$
+unsupported: DO $$ DECLARE r record; BEGIN SELECT 1 AS a INTO r; RAISE LOG '%', add_row() || r::text; END $$
+unsupported: DO $$ DECLARE r record; BEGIN SELECT 1 AS a INTO r; RAISE LOG '%', r::text || set_config('application_name', 'x', true); END $$
+DO $$ BEGIN RAISE LOG '%', add_row(1); END $$
+unsupported: DO $$ BEGIN RAISE LOG '%', add_dropped_row(); END $$
 DO $$ BEGIN RAISE LOG 'text' USING DETAIL = NULL; END $$
 DO $$ BEGIN RAISE 'text' USING DETAIL = NULL; END $$
 DO $$ BEGIN RAISE 'text' USING MESSAGE = 'other'; END $$

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "query/sql/executor/query_state.h"
+#include "query/sql/routine/hidden_argument.h"
 #include "query/sql/routine/routine_frame.h"
 #include "query/sql/types/value_codec.h"
 
@@ -372,17 +373,16 @@ class RoutineRunner {
                                  : format_value(field.type.id, field.value, frame_.context.time_zone);
   }
 
-  // Whether `sql` uses an unsupported construct or an unknown function, which PostgreSQL may have.
-  bool is_unsupported(const RoutineSql& sql) {
+  // Whether the hidden argument `sql` cannot be planned, and has no effect. Throws if it may have one.
+  bool should_skip_argument(const RoutineSql& sql) {
     std::optional<SqlError> error = capture_error([&] { std::ignore = frame_.prepare_sql(sql); });
     if (!error) return false;
-    if (error->code == sqlstate::kFeatureNotSupported || error->code == sqlstate::kUndefinedFunction)
-      return true;
+    if (can_skip_hidden_argument(sql, *error, function_, *frame_.run)) return true;
     throw std::move(*error);
   }
 
   void raise_message(const RoutineStep& step) {
-    if (step.is_hidden && is_unsupported(*step.sql)) return;
+    if (step.is_hidden && should_skip_argument(*step.sql)) return;
     const RoutineFrame::Row row = step.sql ? frame_.evaluate_sql(*step.sql) : RoutineFrame::Row();
     std::span<const RoutineField> values = row;
     const auto take_text = [&] {
