@@ -86,6 +86,7 @@ TEST_P(SkipLockedTest, WorkersGetDisjointRowsAndCommitBesideAProducer) {
 }
 
 TEST_P(SkipLockedTest, EveryFormOfStatementSkipsTheSameRows) {
+  ASSERT_EQ(fetch_committed_rows("CREATE VIEW open_jobs AS SELECT * FROM jobs WHERE run_count = 0"), "");
   const std::string claim = format_claim(2);
   const std::string update = "UPDATE jobs SET rank = rank";
   for (const std::string& query :
@@ -98,6 +99,13 @@ TEST_P(SkipLockedTest, EveryFormOfStatementSkipsTheSameRows) {
         std::string("SELECT id FROM jobs ORDER BY rank DESC LIMIT 2 FOR UPDATE SKIP LOCKED"),
         std::string("SELECT jobs.id FROM jobs JOIN accounts ON accounts.id = 3 ORDER BY rank DESC LIMIT 2 "
                     "FOR UPDATE OF jobs SKIP LOCKED"),
+        std::string("SELECT id FROM open_jobs ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED"),
+        std::string("SELECT id FROM (SELECT -rank AS id FROM open_jobs ORDER BY rank) AS source "
+                    "ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED"),
+        std::string("SELECT open_jobs.id FROM generate_series(11, 14) AS n JOIN open_jobs ON rank = -n "
+                    "ORDER BY 1 FOR UPDATE OF open_jobs SKIP LOCKED"),
+        std::string("SELECT id FROM (SELECT id FROM open_jobs ORDER BY id LIMIT 2) AS source "
+                    "FOR UPDATE SKIP LOCKED"),
         std::string("SELECT id FROM jobs WHERE id BETWEEN 11 AND 14 FOR SHARE FOR UPDATE SKIP LOCKED")}) {
     SCOPED_TRACE(query);
     WireClient holder = lock_jobs("11, 13");

@@ -352,9 +352,16 @@ void QueryBinder::lock_source(Source& source, LockStrength strength, LockWaitPol
   if (source.queries.size() > 1) throw_unsupported("FOR UPDATE with UNION, INTERSECT or EXCEPT");
   for (Query& inner : source.queries) {
     check_lockable(inner);
+    // Without these clauses, only the rows that pass the conditions and the LIMIT of `query` are locked.
+    const bool locks_own_rows = !inner.locks.empty() || inner.offset.kind != ExpressionKind::kNull ||
+                                inner.limit.kind != ExpressionKind::kNull;
     visit_leaf_sources(inner.sources, false, [&](Source& leaf, bool /*is_nullable*/) {
-      lock_source(leaf, strength, wait_policy, inner);
+      lock_source(leaf, strength, wait_policy, locks_own_rows ? inner : query);
     });
+    for (const RowLock& lock : query.locks) {
+      if (inner.registers.contains(lock.row_key_register))
+        inner.outer_lock_registers.insert(lock.row_key_register);
+    }
   }
 }
 

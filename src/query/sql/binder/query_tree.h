@@ -188,6 +188,7 @@ struct Query {
   std::vector<SortKey> distinct_keys;
   bool is_distinct_on = false;
   std::vector<RowLock> locks;
+  RegisterSet outer_lock_registers;  // The row keys of its tables that an enclosing query locks.
   Expression offset;
   Expression limit;
   bool includes_ties = false;

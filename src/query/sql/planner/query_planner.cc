@@ -53,7 +53,8 @@ class ClausePlanner {
   PlanNode plan_clauses(RegisterSet required) {
     reuse_sort_keys();
     prepare_clauses(required);
-    RegisterSet early_registers;  // Those below the select list that the operators above it read.
+    // Those below the select list that the operators above it read.
+    RegisterSet early_registers = query_.outer_lock_registers;
     for (const RowLock& lock : query_.locks) {
       early_registers.insert(lock.row_key_register);
       planner_.body.tries_locks |= lock.wait_policy != LockWaitPolicy::kWait;
