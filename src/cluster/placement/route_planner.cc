@@ -86,6 +86,7 @@ RunCost estimate_cost(const SampledWorkload& workload, const RouteTable& routes,
   InstanceLoads executed;
   InstanceLoads originated;
   double cost = 0;
+  double applier_load = 0;
   const LeafAccess* next_previous = nullptr;
   for (const LeafAccess& access : workload.accesses) {
     const LeafAccess* previous = std::exchange(next_previous, &access);
@@ -95,6 +96,7 @@ RunCost estimate_cost(const SampledWorkload& workload, const RouteTable& routes,
     const InstanceId executor = workload.get_executor(routes, access.sample_index);
     executed.add_load(executor, load);
     originated.add_load(sample.origin, load);
+    if (executor == workload.applier) applier_load += load;
     if (executor != sample.origin) cost += kForwardingCost * load;
     if (previous != nullptr && previous->leaf.tree_stamp == access.leaf.tree_stamp &&
         workload.get_executor(routes, previous->sample_index) != executor &&
@@ -102,7 +104,6 @@ RunCost estimate_cost(const SampledWorkload& workload, const RouteTable& routes,
       cost += kTransferCost * load;
     }
   }
-  const double applier_load = executed.get_load(workload.applier);
   const double busy_applier_cost =
       applier_load > workload.min_busy_load ? kApplierCostFactor * applier_load : 0;
   // Sessions cost more than runs, so an instance can execute as much as it originates.
