@@ -54,7 +54,7 @@ The dead-origin tests had idled for 100 ms before the death, so a probe's validi
 | Always use the writer while the commit point is behind | A reviewer, a model, measured +14% on `mixed`. Rejected, because `primary-lookups` would lose its gain |
 | Validate before fetching the values | Not built. The second run can read further pages, so it would change the fence, and the writer's path finds the fetched value in the cache anyway |
 | One hit rate per session thread | Rejected. Lookups of balances would hide the misses of payments |
-| **A credit per statement** | Chosen. A hit adds 1 and a miss takes 1, up to 1,024; without credit one lookup in 16 tries. A hit that needed a large value adds nothing |
+| **A credit per statement** | Chosen. A hit adds 1 and a miss takes 1, up to 1,024; without credit one lookup in 16 tries. A hit that needed a large value adds an eighth, because it saves the session nothing. At first it added nothing, which would have sent even lookups with 99% hits to the one writer |
 
 It only omits attempts, so the validation is unchanged. On a busy machine with storage in memory, in one overloaded run each, the validator loops fell from 21.9 to 4.3 µs per payment, and the snapshot loops from 32 to 23 µs.
 The cached attempts had been 15% of the primary's session threads. `repeat()`, which the batches call and which copied each repetition separately, had been another 5%.

@@ -169,7 +169,7 @@ TEST_F(CachedLookupTest, StatementSkipsTheCacheWhileItsAttemptsFail) {
     return engine_.get_counters().submission_count - submission_count;
   };
   engine_.set_behavior({.is_commit_point_behind = true});
-  EXPECT_GE(run_lookups("failing", LookupPolicy::kMaxCredit), LookupPolicy::kMaxCredit);
+  EXPECT_GE(run_lookups("failing", LookupPolicy::kMaxMissCount), LookupPolicy::kMaxMissCount);
   engine_.set_behavior({.is_commit_point_behind = true, .has_cached_pages = true});
   EXPECT_EQ(run_lookups("other", 100), 0);
   EXPECT_EQ(run_lookups("failing", 100), LookupPolicy::kProbeInterval - 1);

@@ -103,8 +103,7 @@ std::optional<Bytes> run_cached_lookup(SessionContext& context, const ProgramBui
     if (cached != nullptr) cached->lookup_policy.record_miss();
     return std::nullopt;
   }
-  // With large values the statement has run twice, so the session has saved nothing.
-  if (cached != nullptr && !hit->has_fetched_values) cached->lookup_policy.record_hit();
+  if (cached != nullptr) cached->lookup_policy.record_hit(hit->has_fetched_values);
   return std::move(hit->output);
 }
 
