@@ -19,7 +19,8 @@ public class JdbcChecks {
 
   public static void main(String[] arguments) throws Exception {
     for (String name : List.of("checkTypes", "checkUpdateCounts", "checkFetchSize", "checkBatch",
-        "checkSessionProperties", "checkCopy", "checkQueryTimeout", "checkArrays", "checkSavepoints")) {
+        "checkSessionProperties", "checkCopy", "checkQueryTimeout", "checkArrays", "checkSavepoints",
+        "checkCallableStatement")) {
       try (Connection connection = DriverManager.getConnection(
           arguments[0], System.getenv("PGUSER"), System.getenv("PGPASSWORD"))) {
         connection.createStatement().execute("DROP TABLE IF EXISTS jdbc_rows;"
@@ -183,5 +184,28 @@ public class JdbcChecks {
     expectSqlState("23505", () -> statement.execute("INSERT INTO jdbc_rows VALUES (7), (1)"));
     connection.commit();
     expectEqual(6L, fetchLong(connection, "SELECT count(*) FROM jdbc_rows"));
+  }
+
+  static void checkCallableStatement(Connection connection) throws Exception {
+    connection.setAutoCommit(false);
+    connection.createStatement().execute(
+        "CREATE FUNCTION jdbc_add(a int, b int) RETURNS int LANGUAGE sql AS 'SELECT a + b';"
+        + "CREATE FUNCTION jdbc_count(OUT count bigint, key int, OUT note text) LANGUAGE sql "
+        + "AS $$ UPDATE jdbc_rows SET n = n + 1 WHERE id = key RETURNING n, 'counted' $$");
+    CallableStatement sum = connection.prepareCall("{? = call jdbc_add(?, least(10, 20))}");
+    CallableStatement count = connection.prepareCall("{call public.jdbc_count(?, ?, ?)}");
+    for (int index = 1; index <= EXECUTION_COUNT; ++index) {
+      sum.registerOutParameter(1, Types.INTEGER);
+      sum.setInt(2, index);
+      sum.execute();
+      expectEqual(index + 10, sum.getInt(1));
+      count.registerOutParameter(1, Types.BIGINT);
+      count.setInt(2, 1);
+      count.registerOutParameter(3, Types.VARCHAR);
+      count.execute();
+      expectEqual((long) index, count.getLong(1));
+      expectEqual("counted", count.getString(3));
+    }
+    connection.rollback();
   }
 }

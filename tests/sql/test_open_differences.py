@@ -3,6 +3,16 @@
 import pytest
 
 CASES = {
+    "clock_timestamp does not advance during a statement": [
+        "SELECT count(DISTINCT clock_timestamp()) > 1 FROM generate_series(1, 10000)",
+    ],
+    "a rollback undoes a setval that moves back": [
+        "CREATE SEQUENCE ids START 100",
+        "SAVEPOINT before_setval",
+        "SELECT setval('ids', 5)",
+        "ROLLBACK TO before_setval",
+        "SELECT nextval('ids')",
+    ],
     "CREATE TABLE AS replaces a domain by its base type": [
         "CREATE DOMAIN positive AS int CHECK (VALUE > 0)",
         "CREATE TABLE limits (amount positive)",

@@ -100,14 +100,3 @@ def test_timeout_ends_an_endless_loop(shared_cluster):
             connection.execute(
                 "DO $$ BEGIN LOOP BEGIN PERFORM 1; EXCEPTION WHEN OTHERS THEN END; END LOOP; END $$"
             )
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known differences from PostgreSQL")
-@pytest.mark.parametrize(
-    "statement",
-    ["BEGIN; SELECT count(*) FROM generate_series(1, 1000); SELECT clock_timestamp() > now()"],
-    ids=["clock_timestamp"],
-)
-def test_known_difference(comparison, statement):
-    comparison.compare_statement(statement)
-    comparison.assert_no_difference(0)

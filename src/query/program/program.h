@@ -117,6 +117,23 @@ struct RollbackMarks {
   friend bool operator==(const RollbackMarks&, const RollbackMarks&) = default;
 };
 
+// When the session has first run or submitted a statement.
+struct StatementTime {
+  // `context` has its `transaction_time`. A statement that needs no random seed may get its time after it has
+  // run, so its `plan` must not see that.
+  void apply_to(const sql::Plan& plan, sql::ExecutionContext& context) const {
+    context.clock_offset = plan.random_call_count > 0 && clock_time > context.transaction_time
+                               ? clock_time - context.transaction_time
+                               : WallTime::duration();
+    context.statement_offset = is_after_first_round ? context.clock_offset : WallTime::duration();
+  }
+
+  WallTime clock_time{};
+  bool is_after_first_round = false;  // Of its transaction.
+
+  friend bool operator==(const StatementTime&, const StatementTime&) = default;
+};
+
 // What most statements leave at its default.
 struct StatementOptions {
   ByteSpan result_formats;
@@ -141,6 +158,7 @@ struct StatementOptions {
   bool reads_current_value = false;            // The session has answered a call of currval or lastval.
   // It stands for SET CONSTRAINTS, and `digest` is from make_key_check_digest.
   bool verifies_deferred_keys = false;
+  StatementTime time;  // Set together with `random_seed`.
 
   friend bool operator==(const StatementOptions&, const StatementOptions&) = default;
 };

@@ -53,7 +53,8 @@ ProgramStatement make_program_statement(const LoggedStatement& logged) {
                       logged.get_constraint_modes(),
                       logged.transaction_index,
                       logged.reads_current_value(),
-                      logged.verifies_deferred_keys}};
+                      logged.verifies_deferred_keys,
+                      logged.time}};
 }
 
 void ProgramBuilder::reserve_parameters(absl::FunctionRef<void()> yield) {
@@ -112,7 +113,9 @@ void ProgramBuilder::set_lock_decisions(LoggedStatement& statement, ByteSpan dec
 }
 
 void ProgramBuilder::assign_random_seed(LoggedStatement& statement) {
-  if (statement.random_seed == sql::RandomBlock{}) statement.random_seed = seed_source_.generate_block();
+  if (statement.random_seed != sql::RandomBlock{}) return;
+  statement.random_seed = seed_source_.generate_block();
+  if (read_clock != nullptr) statement.time = {read_clock(), is_after_first_round};
 }
 
 bool ProgramBuilder::add_time_zone(std::string_view name) {

@@ -48,6 +48,7 @@ struct LoggedStatement {
   uint32_t transaction_index = 0;
   bool verifies_deferred_keys = false;
   bool is_result_replaced = false;  // It has run on a snapshot, and has become kReport again.
+  StatementTime time;
 };
 
 // A loop over the statements of a transaction checks for an interrupt after this many.
@@ -100,7 +101,8 @@ class ProgramBuilder {
   size_t start_savepoint() { return savepoint_index_ = statements_.size(); }
   // The statements from `first_index` on will be verified, and their changes discarded.
   void mark_rolled_back(size_t first_index);
-  // Keeps a seed that `statement` already has, so that all its executions get the same random values.
+  // Also assigns its time. Keeps those that `statement` already has, so that all its executions get the same
+  // values.
   void assign_random_seed(LoggedStatement& statement);
   void set_statement_inputs(LoggedStatement& statement, Bytes answers);
   void set_sequence_values(LoggedStatement& statement, const SequenceValues& values);
@@ -131,6 +133,10 @@ class ProgramBuilder {
       absl::FunctionRef<void()> check_for_interrupt = [] {});
   // Takes the parameters back if build_program has moved them.
   void restore_parameters();
+
+  // The source of StatementTime. Without a clock, every statement has the time of its transaction.
+  WallTime (*read_clock)() = nullptr;
+  bool is_after_first_round = false;
 
  private:
   void check_size() const;

@@ -495,6 +495,7 @@ ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const s
   context.random = options.random_seed == sql::RandomBlock{}
                        ? nullptr
                        : &(random_ = sql::RandomSource(options.random_seed));
+  options.time.apply_to(plan, context);
   context.pending_change_id = options.allows_pending_change ? derive_change_id(options.random_seed) : 0;
   context.first_step_time = options.allows_pending_change ? std::optional(read_step_time()) : std::nullopt;
   const std::string literal_zone_name(options.literal_time_zone);

@@ -160,14 +160,14 @@ void ProgramSubmission::encode_program(const LockRequest& lock_request,
       CheckedSequences supplier(sequences_, cache_, builder_.get_role_id(logged));
       StatementSequences sequences(logged.sequence_values, takes_values ? &supplier : nullptr);
       workspace->argument_keys.clear();
+      sql::ExecutionContext context{.transaction_time = transaction_time_ + logged.time_offset,
+                                    .time_zone = logged.time_zone.zone,
+                                    .origin = origin_,
+                                    .literal_time_zone = logged.find_literal_time_zone(),
+                                    .sequences = &sequences};
+      logged.time.apply_to(*plan, context);
       statement.block_kind =
-          workspace->executor.precompute_block(*plan, parameters,
-                                               {.transaction_time = transaction_time_ + logged.time_offset,
-                                                .time_zone = logged.time_zone.zone,
-                                                .origin = origin_,
-                                                .literal_time_zone = logged.find_literal_time_zone(),
-                                                .sequences = &sequences},
-                                               output, check_for_interrupt);
+          workspace->executor.precompute_block(*plan, parameters, context, output, check_for_interrupt);
       // With an offer, the statement would keep a demand and never be precomputed.
       if (supplier.has_refused() && calls_) calls_->stop_serving_deferred_statements();
       // Calls outside the inserted rows take their values in an order that only a whole execution repeats.

@@ -4,6 +4,7 @@
 
 #include "common/base/reused_buffer.h"
 #include "query/session/session_commands.h"
+#include "query/sql/parser/void_arguments.h"
 #include "query/sql/types/column_codec.h"
 
 namespace redoguard {
@@ -78,6 +79,7 @@ bool Session::report_error(sql::SqlError error) {
   append_report(Severity::kError, error, context_.output);
   const bool is_in_block = transaction_.state.block >= TransactionBlock::kExplicit;
   coordinator_.roll_back_transaction(is_in_block ? TransactionBlock::kFailed : TransactionBlock::kIdle);
+  if (!transaction_.state.savepoint) context_.sequences.skip_rolled_back_values(0);
   return true;
 }
 
@@ -255,6 +257,11 @@ void Session::add_prepared_statement(std::string_view name, std::string_view que
   if (name.empty()) coordinator_.prepared_statements.set_entry(name, nullptr);
   context_.start_statement_timer();
   auto prepared = std::make_shared<PreparedStatement>();
+  const std::optional<sql::CallWithoutVoid> call = sql::remove_void_arguments(query, type_oids);
+  if (call) {
+    query = call->text;
+    type_oids = call->type_oids;
+  }
   prepared->statement = context_.environment.parser.parse_prepared_statement(query);
   if (prepared->statement) {
     report_truncated_identifiers(*prepared->statement, context_);

@@ -214,19 +214,21 @@ uint64_t SnapshotExecution::execute_write() {
 
 sql::ExecutionContext SnapshotExecution::make_execution_context() {
   lock_decisions_.start_run(request_.lock_decisions);
-  return {.transaction_time = transaction_.state.start_time,
-          .time_zone = time_zone_,
-          .origin = context_.environment.settings.origin,
-          .row_sequence = transaction_.state.row_sequence,
-          .branch = transaction_.program.get_branch(),
-          .session = this,
-          .random = plan_.random_call_count > 0 ? &random_ : nullptr,
-          .copied_row_count = result_row_count_,
-          .literal_time_zone = request_.find_literal_time_zone(),
-          .lock_decisions = &lock_decisions_,
-          .sequences = &sequences_,
-          .role_id = transaction_.program.get_role_id(request_),
-          .constraint_modes = request_.get_constraint_modes()};
+  sql::ExecutionContext context{.transaction_time = transaction_.state.start_time,
+                                .time_zone = time_zone_,
+                                .origin = context_.environment.settings.origin,
+                                .row_sequence = transaction_.state.row_sequence,
+                                .branch = transaction_.program.get_branch(),
+                                .session = this,
+                                .random = plan_.random_call_count > 0 ? &random_ : nullptr,
+                                .copied_row_count = result_row_count_,
+                                .literal_time_zone = request_.find_literal_time_zone(),
+                                .lock_decisions = &lock_decisions_,
+                                .sequences = &sequences_,
+                                .role_id = transaction_.program.get_role_id(request_),
+                                .constraint_modes = request_.get_constraint_modes()};
+  request_.time.apply_to(plan_, context);
+  return context;
 }
 
 uint64_t SnapshotExecution::execute_plan(ByteSpan parameters, const RunContext& run) try {

@@ -12,7 +12,9 @@ Transaction::Transaction(SessionContext& context)
       program(context.environment.settings.max_program_size, sql::generate_random_seed(),
               {context.identity.user_name, context.identity.role_id}),
       context_(context),
-      charge_(context.environment.transaction_budget) {}
+      charge_(context.environment.transaction_budget) {
+  program.read_clock = get_wall_time;
+}
 
 void Transaction::ensure_started() {
   if (state.block != TransactionBlock::kIdle) return;

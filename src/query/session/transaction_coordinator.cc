@@ -583,6 +583,7 @@ void TransactionCoordinator::end_round() {
   mode_ = Mode::kBetweenRounds;
   rewind_point_.reset();
   context_.sequences.end_round();
+  transaction.program.is_after_first_round = transaction.state.block != TransactionBlock::kIdle;
   clear_buffer(gaps_, SessionContext::kMaxRetainedBufferSize);
   reset_deferral();
   forget_unsent_results();

@@ -40,3 +40,6 @@ INSERT INTO copies (own_id) VALUES (0) RETURNING id
 RESET ROLE; GRANT SELECT ON numbers TO sequence_clerk; SET LOCAL ROLE sequence_clerk
 SELECT take_number(), lastval() > 0
 ROLLBACK
+-- Nor does the error that ends a transaction.
+SELECT setval('numbers', 1000); SELECT 1 / 0
+SELECT nextval('numbers')

@@ -38,13 +38,15 @@ auto compute_in_environment(const SchemaStatement& statement, Function /*functio
                             const Arguments&... arguments) {
   return run_computation(
       [](std::string_view text, const SequenceSeed& seed, TimeZone time_zone, CallerState caller,
-         const auto&... copies) {
+         WallTime::duration statement_offset, WallTime::duration clock_offset, const auto&... copies) {
         add_current_cost(WorkMeter::kOperandCost * text.size());
         CallerZoneResolver zone_resolver(caller.zone_resolver);
         const ExecutionContext context{.transaction_time = seed.transaction_time,
                                        .time_zone = time_zone,
                                        .zone_resolver = &zone_resolver,
-                                       .work_meter = WorkMeter::find_current()};
+                                       .work_meter = WorkMeter::find_current(),
+                                       .statement_offset = statement_offset,
+                                       .clock_offset = clock_offset};
         const auto read_timestamp = [&](std::string_view literal) {
           return parse_datetime(TypeId::kTimestampTz, literal, time_zone, &zone_resolver);
         };
@@ -52,7 +54,8 @@ auto compute_in_environment(const SchemaStatement& statement, Function /*functio
                           copies...);
       },
       statement.text, statement.seed, statement.context.time_zone,
-      CallerState{statement.context.get_zone_resolver(), statement.catalog}, arguments...);
+      CallerState{statement.context.get_zone_resolver(), statement.catalog},
+      statement.context.statement_offset, statement.context.clock_offset, arguments...);
 }
 
 DomainDefinition compute_domain(const DefinitionEditor::Environment& environment, std::string_view text) {

@@ -1,0 +1,18 @@
+-- The clock and the time of the statement advance inside a transaction, and its commit keeps what it has shown.
+SELECT statement_timestamp() = now(), clock_timestamp() >= now()
+CREATE TABLE events (id int PRIMARY KEY, created_at timestamptz DEFAULT clock_timestamp() CHECK (created_at <= clock_timestamp()))
+CREATE FUNCTION add_event(id int) RETURNS bool LANGUAGE sql AS 'INSERT INTO events VALUES (id) RETURNING created_at > now()'
+BEGIN
+INSERT INTO events VALUES (1, now())
+SELECT clock_timestamp() > now(), statement_timestamp() > now(), clock_timestamp() >= statement_timestamp()
+INSERT INTO events VALUES (2)
+SELECT add_event(3)
+INSERT INTO events VALUES (4, statement_timestamp())
+ALTER TABLE events ADD COLUMN added_at timestamptz DEFAULT statement_timestamp()
+SELECT id, created_at < added_at, rank() OVER (ORDER BY created_at) FROM events
+COMMIT
+BEGIN
+INSERT INTO events VALUES (5, now())
+INSERT INTO events VALUES (6); COMMIT
+SELECT id, rank() OVER (ORDER BY created_at) FROM events
+SELECT statement_timestamp() = now()
