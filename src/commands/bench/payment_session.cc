@@ -10,6 +10,9 @@ namespace {
 // Indexes into SessionContext::statements. An insert and a lookup per table follow.
 enum StatementIndex : uint8_t { kBegin, kCommit, kRollback, kUpdate, kReadBalance, kFirstTableStatement };
 
+// OpenSSL copies a request to offset 8 of a page-aligned buffer. On AMD Zen 4, memcpy is 20 times slower if
+// the destination's offset in its page is 1 to 15 bytes above the source's.
+constexpr size_t kOutputOffset = 64;
 constexpr std::string_view kCommitTag("COMMIT", sizeof("COMMIT"));  // With its terminator.
 
 size_t get_insert_index(const RunState& state, const PaymentRecord& payment) {
@@ -62,7 +65,8 @@ PaymentSession::PaymentSession(SessionContext& context, Connection connection)
 void PaymentSession::begin_step(Step step) {
   step_ = step;
   context_.query.clear();
-  context_.output.clear();
+  context_.output.resize(kOutputOffset);
+  stream_.prefetch_tls_state();
 }
 
 void PaymentSession::add_statement(size_t statement_index, size_t parameter_count) {
@@ -87,7 +91,7 @@ void PaymentSession::finish_request() {
   } else {
     append_simple_query(context_.output, context_.query);
   }
-  stream_.send_bytes(context_.output);
+  stream_.send_bytes(std::string_view(context_.output).substr(kOutputOffset));
 }
 
 void PaymentSession::send_preparation() {
@@ -212,6 +216,7 @@ bool PaymentSession::continue_transaction(bool is_in_transaction) {
 }
 
 std::optional<PaymentSession::Reply> PaymentSession::process_socket() {
+  stream_.prefetch_tls_state();
   stream_.flush_output();
   std::string_view input = stream_.receive_bytes(context_.input);
   bool is_complete = false;

@@ -1,8 +1,11 @@
 #include "commands/bench/wire_stream.h"
 
+#include <malloc.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/socket.h>
+
+#include "common/fiber/cache_prefetch.h"
 
 namespace redoguard::bench {
 namespace {
@@ -15,9 +18,17 @@ WireStream::WireStream(Connection connection)
     : connection_(std::move(connection)),
       tls_(static_cast<SSL*>(PQsslStruct(connection_.get(), "OpenSSL"))),
       socket_(PQsocket(connection_.get())) {
+  if (tls_ == nullptr) return;
+  tls_size_ = malloc_usable_size(tls_);
   // Otherwise each record takes one system call for its header and one for its body.
-  if (tls_ != nullptr) SSL_set_read_ahead(tls_, 1);
+  SSL_set_read_ahead(tls_, 1);
+  // The connections of a thread then reuse the same buffers, which stay in the processor's cache.
+  SSL_set_mode(tls_, SSL_MODE_RELEASE_BUFFERS);
+  // libpq's BIO updates the connection object in each call. The program ignores SIGPIPE.
+  if (SSL_set_fd(tls_, socket_) != 1) fail_stream();
 }
+
+void WireStream::prefetch_tls_state() const { prefetch_memory(tls_, tls_size_); }
 
 void WireStream::send_bytes(std::string_view bytes) {
   if (unsent_output_.empty()) bytes.remove_prefix(write_socket(bytes));

@@ -18,6 +18,8 @@ class WireStream {
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   [[nodiscard]] bool has_unsent_output() const { return !unsent_output_.empty(); }
 
+  // The other connections of the thread evict this state from the processor's cache.
+  void prefetch_tls_state() const;
   void send_bytes(std::string_view bytes);
   void flush_output();
   // The bytes given to keep_input, followed by those that have arrived. Valid until `buffer` changes.
@@ -34,6 +36,7 @@ class WireStream {
 
   Connection connection_;
   SSL* tls_;  // Null without encryption.
+  size_t tls_size_ = 0;
   int socket_;
   bool has_failed_ = false;
   std::string unsent_output_;
