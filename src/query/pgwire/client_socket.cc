@@ -25,6 +25,19 @@ constexpr size_t kMaxRetainedTlsOutputSize = 2 * kKibibyte;
 // Only a client that provokes alerts can exceed it.
 constexpr size_t kMaxTlsOutputSize = 4 * kTlsBatchSize;
 
+// OpenSSL copies a record to offset 8 of a buffer that is often page-aligned. On AMD Zen 4, a memcpy of more
+// than 2 KiB is 30 times slower if the destination's offset in its page is 1 to 15 bytes above the source's.
+// Returns the plaintext of the next record, or a copy that is valid until the thread's next call.
+ByteSpan realign_plaintext(ByteSpan bytes) {
+  constexpr size_t kMemoryPageSize = 4 * kKibibyte;
+  constexpr size_t kSafeOffset = 64;
+  thread_local Bytes buffer;
+  const size_t page_offset = (reinterpret_cast<uintptr_t>(bytes.data()) + 8) % kMemoryPageSize;
+  if (bytes.size() <= 2 * kKibibyte || page_offset >= 16) return bytes;
+  buffer.resize(kSafeOffset);
+  return ByteSpan(buffer.append(bytes.substr(0, kMaxTlsRecordSize))).substr(kSafeOffset);
+}
+
 std::string take_tls_error() {
   std::array<char, 256> text{};
   ERR_error_string_n(ERR_get_error(), text.data(), text.size());
@@ -120,7 +133,8 @@ size_t ClientSocket::encrypt_record(ByteSpan bytes, Duration stall_timeout) {
   ++record_count_;
   for (TimePoint deadline = kNoDeadline;; wait_until_deadline(deadline)) {
     size_t size = 0;
-    const int result = SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &size);
+    const ByteSpan plaintext = realign_plaintext(bytes);
+    const int result = SSL_write_ex(tls_.get(), plaintext.data(), plaintext.size(), &size);
     if (result == 1) return size;
     // A handshake message is partly received.
     check_tls_result(result);
