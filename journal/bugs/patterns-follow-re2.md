@@ -15,4 +15,4 @@ Groups are located afterwards, by PostgreSQL's rule: each part takes its preferr
 **Tests.** `tests/sql/test_patterns.py` fails on 0.7.0 in over 50 of 900 generated statements. With 120 seeds, one of 216,000 statements differed: PostgreSQL ignores the preference of `{1,1}?` after a last group of a fixed length. The parser now does that too.
 
 **Regressions,** found by a model's test of the fix. The parser first rejected what PostgreSQL rejects, so a stored `CHECK (email ~ '^[\w-.]+@')` failed every insert after the upgrade. It now accepts the six such forms that RE2 had accepted;
-`test_forms_that_an_earlier_release_accepted_keep_their_meaning` shows it. An index that 0.7.0 built with a wrong match still has to be rebuilt, which is a step of the upgrade. Keeping the old meaning for it would have needed a second translator and a version in each stored expression.
+`test_forms_that_an_earlier_release_accepted_keep_their_meaning` shows it. An index that 0.7.0 built with a wrong match was [fixed later](upgrade-changes-stored-definitions.md).

@@ -2,6 +2,7 @@
 
 import argparse
 import base64
+import contextlib
 import datetime
 import hashlib
 import subprocess
@@ -9,6 +10,7 @@ import tempfile
 import uuid
 from decimal import Decimal
 from pathlib import Path
+from typing import Iterator
 from typing import Any
 
 from harness import Cluster, wait_until
@@ -157,6 +159,18 @@ def write_archive(directory: Path, archive: Path) -> None:
         options = ["--create", "--sparse", "--xz", "--owner=0", "--group=0", "--numeric-owner"]
         names = [f"{site}.storage" for site in SITES] + ["--directory=..", backup.directory.name]
         subprocess.run(["tar", *options, "--file", archive.resolve(), *names], cwd=directory, check=True)
+
+
+@contextlib.contextmanager
+def run_archive(directory: Path, format_version: int) -> Iterator[Cluster]:
+    """Extracts an archive into the new `directory`, and enters when site b is its primary."""
+    directory.mkdir(mode=0o700)
+    archive = Path(__file__).with_name(f"format-{format_version}.tar.xz")
+    subprocess.run(["tar", "--extract", "--file", archive], cwd=directory, check=True)
+    roles = {"initial_primary": "b", "initial_synchronous_standby": "a"}  # `dev up` waits for these.
+    with run_cluster(directory, INSTANCE_COUNT, settings=roles) as cluster:
+        cluster.wait_for_primary("b")
+        yield cluster
 
 
 if __name__ == "__main__":

@@ -1,8 +1,6 @@
 """The current build opens the databases, the redo and the backups that each released format version wrote."""
 
 import json
-import subprocess
-from pathlib import Path
 
 import psycopg
 import pytest
@@ -14,14 +12,13 @@ from compatibility.stored_database import (
     DELETED_ID,
     DOCUMENT,
     DOCUMENT_COUNT,
-    INSTANCE_COUNT,
     REDO_ONLY_IDS,
     TRANSFER_ID_GROUPS,
     get_expected_rows,
     make_transfer,
+    run_archive,
 )
 from harness import wait_until
-from harness.cluster import run_cluster
 from operations.backups import Backup
 
 TRANSFERS = [make_transfer(row_id) for row_ids in TRANSFER_ID_GROUPS for row_id in row_ids]
@@ -80,12 +77,7 @@ def check_backup(cluster):
 @pytest.mark.parametrize("format_version", [1, 2, 3, 4, 5, 6])
 def test_stored_database_opens_with_its_rows_and_redo(output_directory, format_version):
     directory = output_directory / "cluster"
-    directory.mkdir(mode=0o700)
-    archive = Path(__file__).with_name(f"format-{format_version}.tar.xz")
-    subprocess.run(["tar", "--extract", "--file", archive], cwd=directory, check=True)
-    roles = {"initial_primary": "b", "initial_synchronous_standby": "a"}  # `dev up` waits for these.
-    with run_cluster(directory, INSTANCE_COUNT, settings=roles) as cluster:
-        cluster.wait_for_primary("b")
+    with run_archive(directory, format_version) as cluster:
         expected_rows = get_expected_rows()
         assert read_rows(cluster, "b.1") == expected_rows
         for standby in ("a.2", "c.1"):

@@ -1,12 +1,14 @@
 """The rolling upgrade from the program in REDOGUARD_PREVIOUS_BINARY, and its rollback."""
 
 import contextlib
+import json
 import os
 from pathlib import Path
 
+import psycopg
 import pytest
 
-from harness import wait_until
+from harness import open_connection, wait_until
 from operations.deployment import Deployment
 from operations.test_routine_tasks import (
     CURRENT_RELEASE,
@@ -29,6 +31,12 @@ SCHEMA = """
         AS $$INSERT INTO orders VALUES (DEFAULT, bank, repeat(md5(random()::text), 99)) RETURNING id$$;
     CREATE ROLE {0}_reader; GRANT SELECT (code) ON banks TO {0}_reader;
     INSERT INTO banks (code, state) VALUES ('A', 'open')
+"""
+CHANGED_DEFINITIONS = r"""
+    CREATE TABLE files (name text);
+    CREATE UNIQUE INDEX file_groups ON files (substring(name FROM '\d{4}-(.*?)-'));
+    INSERT INTO files VALUES ('2027-a-b-');
+    CREATE FUNCTION subtract(OUT result int, int, int) LANGUAGE plpgsql AS $$BEGIN result := $1 - $2; END$$
 """
 
 
@@ -80,3 +88,39 @@ def test_upgrade_and_rollback_keep_data_and_backups(output_directory, monkeypatc
         assert "incompatible releases" in run_release(deployment, PREVIOUS_RELEASE, "upgrade", "check").stderr
         deployment.run_command("backup", backup_directory, "--verify")
         deployment.run_command("restore", backup_directory, "--test")
+
+
+@pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")
+def test_stored_definitions_and_backups_do_not_change_their_meaning(output_directory, monkeypatch):
+    def execute_once(statement):
+        with open_connection(deployment.get_endpoint("a.1"), deployment.credentials) as connection:
+            return connection.execute(statement).fetchall()
+
+    def archive_commits():
+        deployment.run_command("backup", backup_directory)
+        listing = json.loads(deployment.run_command("backup", backup_directory, "--list", "--json"))
+        return listing["series"][-1]["last_scn"]
+
+    backup_directory = output_directory / "backup"
+    monkeypatch.setenv("REDOGUARD_BINARY", str(PREVIOUS_RELEASE))
+    with contextlib.ExitStack() as stack:
+        deployment = Deployment(stack, output_directory, {"a": 1})
+        deployment.execute_statement("a.1", CHANGED_DEFINITIONS)
+        previous_scn = archive_commits()
+        monkeypatch.setenv("REDOGUARD_BINARY", str(CURRENT_RELEASE))
+        install_release(deployment, "a", CURRENT_RELEASE)
+        deployment.run_command("upgrade", "finalize")
+        deployment.execute_statement("a.1", "INSERT INTO files VALUES ('2027-x-')")
+        for statement, message in [
+            ("INSERT INTO files VALUES ('2027-a-b-') RETURNING 1", 'index "file_groups" of table files'),
+            ("SELECT subtract(5, 3)", r"\$2 of function subtract"),
+        ]:
+            with pytest.raises(psycopg.errors.FeatureNotSupported, match=message):
+                execute_once(statement)
+        assert "file_groups" in read_refusal(deployment, "verify")
+        deployment.execute_statement("a.1", "DROP INDEX IF EXISTS file_groups")
+        finalized_scn = archive_commits()
+        deployment.run_command("restore", backup_directory, "--test")
+        for scn, expected_code in ((previous_scn, 0), (finalized_scn, 1)):
+            arguments = ["restore", backup_directory, "--test", "--to-scn", str(scn)]
+            assert run_release(deployment, PREVIOUS_RELEASE, *arguments).returncode == expected_code

@@ -29,7 +29,6 @@ CASES = {
         "DECLARE numbers CURSOR FOR SELECT n, repeat('x', 1000) FROM generate_series(1, 100000) n",
         "FETCH 1 FROM numbers",
     ],
-    "GRANT reports a built-in function as missing": ["GRANT EXECUTE ON FUNCTION gen_random_uuid() TO PUBLIC"],
 }
 
 

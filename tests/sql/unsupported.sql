@@ -44,3 +44,4 @@ CREATE TABLE sample2 (a uuid CHECK (a <> gen_random_uuid())) -- CHECK
 DECLARE first SCROLL CURSOR FOR SELECT 1 -- SCROLL
 CALL transfer() -- CALL
 EXPLAIN (FORMAT json) SELECT 1 -- EXPLAIN
+GRANT EXECUTE ON FUNCTION gen_random_uuid() TO PUBLIC -- built-in function

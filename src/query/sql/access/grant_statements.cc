@@ -51,11 +51,23 @@ void append_schema_objects(TreeStore& store, const std::string& schema, Securabl
     std::ranges::for_each(list_securables(object), append_object);
 }
 
+bool is_builtin_function(const PgQuery__ObjectWithArgs& function) {
+  if (function.n_objname == 2 && get_string(*function.objname[0]) == kPublicSchema) return false;
+  PgQuery__FuncCall call = PG_QUERY__FUNC_CALL__INIT;
+  call.funcname = function.objname;
+  call.n_funcname = function.n_objname;
+  call.n_args = function.n_objargs;
+  return !may_be_stored_function(call);
+}
+
 Securable get_granted_object(SchemaStatement& statement, const PgQuery__GrantStmt& node, const Node& item) {
   const SecurableKind kind = get_granted_kind(node.objtype);
   if (kind == SecurableKind::kSchema) return make_schema_securable(get_existing_schema(statement, item));
   if (kind > SecurableKind::kSequence) {
     const std::optional<Securable> object = find_named_securable(statement, node.objtype, item);
+    if (!object && item.node_case == PG_QUERY__NODE__NODE_OBJECT_WITH_ARGS &&
+        is_builtin_function(*item.object_with_args))
+      throw_unsupported("a privilege on a built-in function");
     if (!object) throw_error(sqlstate::kUndefinedFunction, "the function does not exist");
     return *object;
   }

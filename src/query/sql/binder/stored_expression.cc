@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "query/sql/binder/binder.h"
+#include "query/sql/catalog/previous_syntax.h"
 #include "query/sql/functions/functions.h"
 #include "query/sql/functions/operators.h"
+#include "query/sql/functions/pattern_comparison.h"
 #include "query/sql/parser/expression_text.h"
 #include "query/sql/types/array.h"
 #include "query/sql/types/record_codec.h"
@@ -136,8 +138,25 @@ Expression bind_and_store_text(const Table& table, std::string_view text, Expres
     return result.timestamp_literals.back().value;
   };
   Expression expression = bind_definition_text(table, text, use, {read_timestamp, &objects});
+  if (is_stored) {
+    result.uses_current_pattern_rules = stored.uses_current_pattern_rules;
+  } else if (!decltype(result.uses_current_pattern_rules)::is_encoded_in(get_active_version())) {
+    if (use.kind != ExpressionUse::kConversion) require_previous_syntax(ParsedExpression(text).get_root());
+  } else {
+    result.uses_current_pattern_rules.value = has_changed_pattern(expression);
+  }
   stored = std::move(result);
   return expression;
+}
+
+std::string describe_definition(const Table& table, ExpressionUse use) {
+  constexpr std::array<std::string_view, 7> kKinds{
+      "constraint", "the default of column", "generated column", "", "trigger", "index", "index"};
+  // It is compared with the expressions of other tables.
+  if (use.kind == ExpressionUse::kConversion) return "a definition";
+  return fmt::format("{} \"{}\" of {}", kKinds.at(use.kind),
+                     use.column != nullptr ? use.column->name : use.object_name,
+                     table.name.empty() ? "a domain" : "table " + table.name);
 }
 
 }  // namespace
@@ -174,7 +193,10 @@ Expression load_expression(const Table& table, const StoredExpression& stored, E
   };
   std::vector<UsedObject> used_objects = stored.used_objects;
   UsedObjectResolver objects(used_objects, nullptr, /*is_stored=*/true);
-  return bind_definition_text(table, stored.text, use, {read_timestamp, &objects});
+  Expression expression = bind_definition_text(table, stored.text, use, {read_timestamp, &objects});
+  if (!stored.uses_current_pattern_rules.value)
+    add_pattern_comparisons(expression, describe_definition(table, use));
+  return expression;
 }
 
 std::vector<TypeId> infer_parameter_types(const Table& table, const StoredExpression& stored,
@@ -195,7 +217,8 @@ std::vector<TypeId> infer_parameter_types(const Table& table, const StoredExpres
 Table make_domain_table(Type base_type) { return {.columns = {{"value", base_type}}}; }
 
 Expression load_domain_check(const CheckDefinition& check, const Expression& value) {
-  Expression condition = load_expression(make_domain_table(value.type), check.condition, {});
+  Expression condition =
+      load_expression(make_domain_table(value.type), check.condition, {.object_name = check.name});
   substitute_value(condition, value);
   return condition;
 }

@@ -23,6 +23,7 @@ struct ExpressionUse {
 
   Kind kind = kCheck;
   const Column* column = nullptr;  // To which it is assigned, if any.
+  std::string_view object_name;    // Of its constraint, index or trigger, for an error.
 };
 
 // What a new expression is bound with.

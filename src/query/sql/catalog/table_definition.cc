@@ -50,12 +50,14 @@ Index build_index(Table& table, const IndexDefinition& definition) {
     if (column.column_index != IndexColumn::kExpression) is_used[column.column_index] = true;
   }
   for (const StoredExpression& stored : definition.expressions) {
-    index.expressions.push_back(add_expression(table, stored, {ExpressionUse::kIndexColumn}));
+    index.expressions.push_back(
+        add_expression(table, stored, {ExpressionUse::kIndexColumn, nullptr, index.name}));
     index.expression_texts.push_back(stored.text);
     mark_used_columns(index.expressions.back(), is_used);
   }
   if (!definition.condition.text.empty()) {
-    index.condition = add_expression(table, definition.condition, {ExpressionUse::kIndexCondition});
+    index.condition =
+        add_expression(table, definition.condition, {ExpressionUse::kIndexCondition, nullptr, index.name});
     index.condition_text = definition.condition.text;
     mark_used_columns(*index.condition, is_used);
   }
@@ -111,14 +113,15 @@ Table compute_table(const TableDefinition& definition, const TreeId& tree) {
       add_domain(table, index, *stored.user_type, !column.default_text.empty());
   }
   for (const CheckDefinition& check : definition.checks) {
-    table.checks.push_back({check.name, add_expression(table, check.condition, {}), check.condition.text,
-                            check.is_valid, check.is_pending});
+    table.checks.push_back({check.name, add_expression(table, check.condition, {.object_name = check.name}),
+                            check.condition.text, check.is_valid, check.is_pending});
   }
   for (const TriggerDefinition& stored : definition.triggers) {
     Trigger& trigger = table.triggers.emplace_back(Trigger{stored});
     table.memory_size += sizeof(Trigger) + encode_record(stored).size();
     if (!stored.condition.text.empty())
-      trigger.bound_condition = add_expression(table, stored.condition, {ExpressionUse::kTriggerCondition});
+      trigger.bound_condition =
+          add_expression(table, stored.condition, {ExpressionUse::kTriggerCondition, nullptr, stored.name});
   }
   table.has_row_expressions = !table.checks.empty() || !table.triggers.empty() ||
                               !table.generated_columns.empty() ||

@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "common/base/serialization.h"
 #include "common/base/time.h"
 #include "common/protocol/history_branch.h"
 #include "query/sql/types/enum_type.h"
@@ -72,6 +73,8 @@ struct StoredExpression {
   // The values that its timestamptz literals had at creation, which later zone rules must not change.
   std::vector<TimestampLiteral> timestamp_literals;
   std::vector<UsedObject> used_objects;
+  // It has a pattern whose results have changed, and 0.7.0 has never evaluated it; see pattern_comparison.h.
+  Since<7, bool> uses_current_pattern_rules;
 };
 
 struct CheckDefinition {

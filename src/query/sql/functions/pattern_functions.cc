@@ -1,7 +1,10 @@
 // Regular expressions, SIMILAR TO, and the ESCAPE clause of LIKE.
 
+#include <absl/strings/numbers.h>
+
 #include "query/sql/functions/function_registry.h"
-#include "query/sql/functions/regular_expression.h"
+#include "query/sql/functions/pattern_comparison.h"
+#include "query/sql/functions/previous_regex.h"
 #include "query/sql/types/array.h"
 #include "query/sql/types/text.h"
 
@@ -34,7 +37,13 @@ Value get_matched_text(const Call& call, RegexMatches::Range range) {
              : Value::make_bytes(call.get_bytes(0).substr(range.offset, range.size));
 }
 
+bool uses_previous_rules(const Call& call) { return call.expression.integer == kUsesPreviousPatternRules; }
+
 RegexMatches match_arguments(const Call& call, RegexOptions options) {
+  if (uses_previous_rules(call)) {
+    if (auto matches = find_previous_regex_matches(call.get_bytes(0), call.get_bytes(1), options))
+      return std::move(*matches);
+  }
   return find_regex_matches(call.get_bytes(0), call.get_bytes(1), options);
 }
 
@@ -144,6 +153,9 @@ Value call_like_escape(const Call& call) {
 // Translates a pattern of SIMILAR TO into a regular expression.
 class SimilarPatternTranslator {
  public:
+  explicit SimilarPatternTranslator(bool ends_set_at_first_bracket)
+      : ends_set_at_first_bracket_(ends_set_at_first_bracket) {}
+
   void append_character(std::string_view character, bool is_escaped) {
     if (character.empty()) return;
     if (is_escaped && character == "\"" && bracket_depth_ == 0) return append_separator();
@@ -182,9 +194,11 @@ class SimilarPatternTranslator {
     pattern_.append(character);
     if (character == "[") ++bracket_depth_;
     if (character == "]" && bracket_position_ >= kBracketInterior) --bracket_depth_;
+    if (character == "]" && ends_set_at_first_bracket_) bracket_depth_ = 0;
     bracket_position_ = character == "^" ? bracket_position_ + 1 : kBracketInterior;
   }
 
+  bool ends_set_at_first_bracket_;
   Bytes pattern_ = "^(?:";
   size_t bracket_depth_ = 0;
   size_t bracket_position_ = 0;
@@ -192,7 +206,7 @@ class SimilarPatternTranslator {
 };
 
 Bytes translate_similar_pattern(const Call& call, size_t pattern_index) {
-  SimilarPatternTranslator translator;
+  SimilarPatternTranslator translator(uses_previous_rules(call));
   visit_pattern(call, pattern_index, [&](std::string_view character, bool is_escaped) {
     translator.append_character(character, is_escaped);
   });
@@ -204,6 +218,15 @@ Value call_similar_escape(const Call& call) {
 }
 
 Value call_similar_substring(const Call& call) {
+  // Release 0.7.0 had only the positional form, to which it converted string literals.
+  size_t position = 0;
+  size_t count = 0;
+  if (uses_previous_rules(call) && absl::SimpleAtoi(std::string(call.get_bytes(1)), &position) &&
+      absl::SimpleAtoi(std::string(call.get_bytes(2)), &count) && position > 0) {
+    const ByteSpan text = call.get_bytes(0);
+    return Value::make_bytes(
+        get_character_prefix(text.substr(get_character_prefix(text, position - 1).size()), count));
+  }
   return get_first_group(call, find_regex_matches(call.get_bytes(0), translate_similar_pattern(call, 1), {}));
 }
 

@@ -10,8 +10,6 @@
 namespace redoguard::sql {
 namespace {
 
-constexpr size_t kMaxRegexSize = 32 * kKibibyte;
-
 struct CompiledRegex {
   RegexMatcher matcher;
   size_t group_count = 0;  // 0 if they are not needed.
@@ -34,12 +32,10 @@ std::shared_ptr<const CompiledRegex> compile_regex(std::string_view pattern, Reg
 }
 
 RegexMatches compute_regex_matches(std::string_view text, std::string_view pattern, RegexOptions options) {
-  // One search cannot be cancelled. In the worst case it takes a few nanoseconds per byte and instruction.
-  constexpr size_t kMaxSearchCost = size_t{1} << 30;
   add_current_cost(WorkMeter::kRowCost * pattern.size());
   const std::shared_ptr<const CompiledRegex> regex = compile_regex(pattern, options);
   const size_t cost = (text.size() + 1) * regex->matcher.get_instruction_count();
-  if (cost > kMaxSearchCost) {
+  if (cost > kMaxRegexSearchCost) {
     throw_error(sqlstate::kProgramLimitExceeded,
                 "the regular expression is too complex for a text of {} bytes", text.size());
   }

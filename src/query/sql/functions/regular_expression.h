@@ -7,6 +7,10 @@
 
 namespace redoguard::sql {
 
+inline constexpr size_t kMaxRegexSize = size_t{32} << 10;
+// One search cannot be cancelled. In the worst case it takes a few nanoseconds per byte and instruction.
+inline constexpr size_t kMaxRegexSearchCost = size_t{1} << 30;
+
 struct RegexOptions {
   bool ignores_case = false;
   bool is_newline_sensitive = false;

@@ -4,6 +4,7 @@
 
 #include "query/sql/functions/functions.h"
 #include "query/sql/functions/implication.h"
+#include "query/sql/functions/pattern_comparison.h"
 #include "query/sql/planner/planner.h"
 #include "query/sql/planner/row_update.h"
 
@@ -200,10 +201,13 @@ std::optional<Expression> select_arbiters(const Table& table, const PgQuery__Inf
     for (const IndexColumn& column : index.columns) key_columns.insert(column.column_index);
     if (!index.is_unique || index.is_pending ||
         !is_target(index.is_constraint ? index.name : "", key_columns) ||
-        (target != nullptr && !std::ranges::is_permutation(index.expressions, expressions, have_same_value)))
+        (target != nullptr &&
+         !std::ranges::is_permutation(index.expressions, expressions, have_same_value,
+                                      remove_pattern_comparisons, remove_pattern_comparisons)))
       continue;
-    const bool is_implied = target == nullptr || !index.condition ||
-                            (condition && implies_condition(*condition, *index.condition));
+    const bool is_implied =
+        target == nullptr || !index.condition ||
+        (condition && implies_condition(*condition, remove_pattern_comparisons(*index.condition)));
     (is_implied ? insert.arbiter_indexes : unimplied_indexes).push_back(&index);
   }
   if (insert.is_primary_key_arbiter || !insert.arbiter_indexes.empty()) return std::nullopt;

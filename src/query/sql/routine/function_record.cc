@@ -1,11 +1,15 @@
 #include "query/sql/routine/function_record.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <set>
 
 #include "query/sql/catalog/system_functions.h"
 #include "query/sql/functions/aggregates.h"
 #include "query/sql/functions/function_registry.h"
+#include "query/sql/parser/scanner.h"
 #include "query/sql/types/record_codec.h"
 
 namespace redoguard::sql {
@@ -40,6 +44,18 @@ RoutineSignature FunctionRecord::make_signature(const std::string& name) const {
   return signature;
 }
 
+std::optional<size_t> FunctionRecord::find_renumbered_parameter() const {
+  const auto output = std::ranges::find(parameters, false, &FunctionParameter::is_input);
+  if (language == "sql" || output == parameters.end()) return std::nullopt;
+  size_t max_number = 0;
+  for (const Token& token : scan_tokens(body)) {
+    size_t number = 0;
+    if (token.kind == TokenKind::kParameter && absl::SimpleAtoi(std::string(token.text.substr(1)), &number))
+      max_number = std::max(max_number, number);
+  }
+  return std::cmp_greater(max_number, output - parameters.begin()) ? std::optional(max_number) : std::nullopt;
+}
+
 std::vector<FunctionRecord> decode_overloads(const CatalogObject& object) {
   add_current_cost(object.definition.size());
   return decode_record<std::vector<FunctionRecord>>(object.definition);
@@ -69,6 +85,18 @@ StoredFunction compile_function(std::string name, FunctionRecord record,
   StoredFunction function{std::move(name), std::move(record)};
   function.routine = parse_routine(function.record.body, function.record.language,
                                    function.record.make_signature(function.name));
+  // Releases before and after the renumbering have stored such a function alike.
+  const std::optional<size_t> number =
+      function.record.numbers_outputs.value ? std::nullopt : function.record.find_renumbered_parameter();
+  if (number && *number <= function.record.list_inputs().size()) {
+    function.routine.body = {
+        .kind = StepKind::kRaise,
+        .text =
+            fmt::format("${} of function {} is another parameter than in release 0.7.0, which did not "
+                        "number OUT parameters; replace the function, and use the names of its parameters",
+                        *number, absl::StrReplaceAll(function.name, {{"%", "%%"}})),
+        .error_code = std::string(sqlstate::kFeatureNotSupported)};
+  }
   function.search_path_prefix = function.record.search_path_prefix.value_or(std::string(search_path_prefix));
   function.id =
       std::hash<Bytes>()(encode_record(function.record) + function.name + function.search_path_prefix);

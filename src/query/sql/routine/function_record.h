@@ -27,6 +27,9 @@ struct FunctionParameter {
 struct FunctionRecord {
   [[nodiscard]] std::vector<const FunctionParameter*> list_inputs() const;
   [[nodiscard]] RoutineSignature make_signature(const std::string& name) const;
+  // The highest n of a $n that is another parameter, or none, in release 0.7.0, which numbered only the
+  // inputs.
+  [[nodiscard]] std::optional<size_t> find_renumbered_parameter() const;
 
   std::vector<FunctionParameter> parameters;
   std::vector<FunctionParameter> results;  // Empty for void.
@@ -41,6 +44,7 @@ struct FunctionRecord {
   std::optional<RoleId> definer_id;  // With SECURITY DEFINER, its owner.
   bool is_trigger = false;      // RETURNS trigger. It then has no parameters, no `results` and no overloads.
   Since<7, bool> is_immutable;  // Only the system catalog distinguishes it from STABLE.
+  Since<7, bool> numbers_outputs;  // It has a renumbered parameter, and 0.7.0 has not created it.
 };
 
 [[nodiscard]] std::vector<FunctionRecord> decode_overloads(const CatalogObject& object);

@@ -4,6 +4,7 @@
 
 #include "query/sql/access/access_statements.h"
 #include "query/sql/catalog/definition_change.h"
+#include "query/sql/catalog/previous_syntax.h"
 #include "query/sql/routine/function_record.h"
 #include "query/sql/types/computation.h"
 #include "query/sql/types/record_codec.h"
@@ -236,9 +237,10 @@ void create_function(SchemaStatement& statement, const PgQuery__CreateFunctionSt
   call.n_args = record.list_inputs().size();
   if (!may_be_stored_function(call))
     throw_unsupported(fmt::format("a function with the built-in name {}", name.name));
-  std::ignore = run_computation(
+  record.numbers_outputs.value = run_computation(
       [](const FunctionRecord& checked, const std::string& checked_name) {
-        return compile_function(checked_name, checked, "").id;
+        require_previous_syntax(compile_function(checked_name, checked, ""));
+        return checked.find_renumbered_parameter().has_value();
       },
       record, name.name);
   std::vector<FunctionRecord> overloads =

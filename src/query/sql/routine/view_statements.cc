@@ -5,6 +5,7 @@
 #include "query/sql/access/plan_access.h"
 #include "query/sql/binder/catalog_binder.h"
 #include "query/sql/catalog/name_qualifier.h"
+#include "query/sql/catalog/previous_syntax.h"
 #include "query/sql/planner/plan.h"
 #include "query/sql/routine/function_record.h"
 #include "query/sql/routine/function_statements.h"
@@ -76,6 +77,7 @@ void create_view(SchemaStatement& statement, const PgQuery__ViewStmt& node) {
   require_only_fields(node.base, {"view", "aliases", "query", "replace"});
   if (uses_system_catalog(*node.query)) throw_unsupported("a view on the system catalog");
   if (has_locking_clause(*node.query)) throw_unsupported("a locking clause in a view");
+  require_previous_syntax(*node.query);
   const QualifiedName name = statement.catalog.qualify_new_name(get_relation_name(*node.view));
   ViewRecord view{get_view_query(statement.text)};
   const PlanPointer plan = plan_view_query(statement, view.query);

@@ -4,8 +4,8 @@
 // 32-bit size. So any aggregate can gain fields at its end, and an older encoding leaves them at their
 // defaults. Fields are never removed or reordered.
 //
-// An earlier release refuses a field that it does not know. So a Since field, which must be the last one, is
-// omitted while it has its default, and may get another value only once its cluster version is active.
+// An earlier release refuses a field that it does not know. So Since fields, which must be the last ones,
+// are omitted while they have their defaults, and may get other values only once their version is active.
 
 #include "common/base/serialization.h"
 #include "query/sql/types/value_codec.h"
@@ -27,11 +27,19 @@ void append_field(const T& value, Bytes& output) {
     append_field(static_cast<uint32_t>(value.size()), output);
     for (const auto& element : value) append_field(element, output);
   } else if constexpr (requires { T::kFirstVersion; }) {
-    if (value.value != T().value) append_field(value.value, output);
+    append_field(value.value, output);
   } else {
     const size_t offset = output.size();
     append_field(uint32_t{0}, output);
-    boost::pfr::for_each_field(value, [&output](const auto& field) { append_field(field, output); });
+    size_t required_size = output.size();
+    boost::pfr::for_each_field(value, [&]<typename Field>(const Field& field) {
+      append_field(field, output);
+      if constexpr (requires { Field::kFirstVersion; }) {
+        if (field.value == Field().value) return;
+      }
+      required_size = output.size();
+    });
+    output.resize(required_size);
     store_unaligned(output.data() + offset, static_cast<uint32_t>(output.size() - offset - sizeof(uint32_t)));
   }
 }

@@ -1,0 +1,20 @@
+# The upgrade changed the meaning of stored definitions
+
+**Found by** a model's test of the upgrade from 0.7.0. All three were regressions of earlier fixes, and had only a step in the changelog.
+
+| Effect | Cause | Fix |
+|---|---|---|
+| A unique index on `substring(name FROM '\d{4}-(.*?)-')` accepted duplicates, and `DELETE` got XX001 | Its entries had the results of 0.7.0, and the stored text got the corrected ones | An expression without the new mark runs by both rules, and raises 0A000 with the object and the remedy for a row on which they differ. No query reads such a partial index, but `ON CONFLICT` finds it |
+| `$1` of `f(OUT r, a, b)` was another parameter | The stored body does not show the numbering of its release | Without the new mark, such a function raises 0A000 when it is called, unless it has a `$n` that 0.7.0 refused |
+| `substring(... SIMILAR ...)` in a table made the catalog unreadable on 0.7.0 sites | Nothing tied the accepted SQL to the cluster version | Tables, domains, views and functions refuse the new forms until the finalization |
+
+**Rejected.** Keeping the old meaning for every unmarked definition needs no error. But the first builds of 0.8.0 stored definitions with the new meaning and without a mark, and those would have changed silently.
+A check in `upgrade finalize` comes too late, because the primary runs the new rules from its own upgrade on. Comparing all rows once cannot prevent a later difference while 0.7.0 may still be promoted.
+
+**Cost.** Only patterns that may differ run twice: those that ignore case, are not constant, or have `\x`, `\S`, a non-greedy quantifier, or alternatives or repetitions around groups, where the function returns what those decide.
+The translator of 0.7.0 stays in the program. Both marks are `Since<7>` fields, which are stored only for such definitions. An unmarked definition of an early 0.8.0 build gets the same error for the rows on which the rules differ.
+
+**Limit.** The list of new forms comes from the changes of the binder and from running the SQL scripts on both releases. It is matched on the parse tree, so a pattern that is not a literal escapes it. A function body can still use
+a statement that fails only when 0.7.0 runs it, such as a variable of type `regclass`. Views and functions store no results, so their patterns follow the corrections, as queries do.
+
+**Tests.** `test_definitions_mean_the_same_in_both_releases_or_fail`, `FunctionWithAmbiguousParameterNumbersRaisesAnError`, `PatternsThatCountAsUnchangedHaveEqualResults`, and with the program of 0.7.0 `test_stored_definitions_and_backups_do_not_change_their_meaning`.

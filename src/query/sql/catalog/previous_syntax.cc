@@ -1,0 +1,208 @@
+#include "query/sql/catalog/previous_syntax.h"
+
+#include <algorithm>
+#include <set>
+
+#include "query/sql/functions/previous_regex.h"
+#include "query/sql/parser/scanner.h"
+
+namespace redoguard::sql {
+namespace {
+
+constexpr auto kPreviousConditionNames =
+    std::to_array<std::string_view>({"feature_not_supported",
+                                     "case_not_found",
+                                     "cardinality_violation",
+                                     "data_exception",
+                                     "string_data_right_truncation",
+                                     "numeric_value_out_of_range",
+                                     "null_value_not_allowed",
+                                     "invalid_datetime_format",
+                                     "datetime_field_overflow",
+                                     "division_by_zero",
+                                     "invalid_parameter_value",
+                                     "invalid_text_representation",
+                                     "integrity_constraint_violation",
+                                     "restrict_violation",
+                                     "not_null_violation",
+                                     "foreign_key_violation",
+                                     "unique_violation",
+                                     "check_violation",
+                                     "exclusion_violation",
+                                     "dependent_objects_still_exist",
+                                     "invalid_schema_name",
+                                     "serialization_failure",
+                                     "deadlock_detected",
+                                     "syntax_error_or_access_rule_violation",
+                                     "insufficient_privilege",
+                                     "syntax_error",
+                                     "duplicate_column",
+                                     "undefined_column",
+                                     "undefined_object",
+                                     "duplicate_object",
+                                     "duplicate_function",
+                                     "datatype_mismatch",
+                                     "wrong_object_type",
+                                     "undefined_function",
+                                     "undefined_table",
+                                     "duplicate_schema",
+                                     "duplicate_table",
+                                     "invalid_table_definition",
+                                     "object_not_in_prerequisite_state",
+                                     "lock_not_available",
+                                     "query_canceled",
+                                     "plpgsql_error",
+                                     "raise_exception",
+                                     "no_data_found",
+                                     "too_many_rows",
+                                     "assert_failure",
+                                     "internal_error"});
+
+[[noreturn]] void throw_new_syntax(std::string_view construct) {
+  throw_error(sqlstate::kFeatureNotSupported,
+              "{} is not supported in a definition until `redoguard upgrade finalize`, because a site with "
+              "release 0.7.0 could not use it",
+              construct);
+}
+
+// Of a string literal, also inside casts to a string type.
+std::optional<std::string_view> find_string_literal(const Node& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
+    const PgQuery__TypeName& name = *node.type_cast->type_name;
+    const std::optional<TypeId> type = find_type_by_internal_name(get_string(*name.names[name.n_names - 1]));
+    return type && is_string_type(*type) ? find_string_literal(*node.type_cast->arg) : std::nullopt;
+  }
+  if (node.node_case != PG_QUERY__NODE__NODE_A_CONST ||
+      node.a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL)
+    return std::nullopt;
+  return node.a_const->sval->sval;
+}
+
+void require_previous_pattern(const Node& pattern) {
+  const std::optional<std::string_view> text = find_string_literal(pattern);
+  if (!text || find_previous_regex_matches("", *text, {})) return;
+  std::ignore = find_regex_matches("", *text, {});  // An invalid pattern gets its own error.
+  throw_new_syntax(fmt::format("the regular expression '{}'", *text));
+}
+
+std::string_view get_function_name(const PgQuery__FuncCall& call) {
+  return get_string(*call.funcname[call.n_funcname - 1]);
+}
+
+void require_previous_call(const PgQuery__FuncCall& call) {
+  const std::string_view name = get_function_name(call);
+  if (name == "substring" && call.n_args == 3) {
+    if (find_string_literal(*call.args[1]) || find_string_literal(*call.args[2]))
+      throw_new_syntax("substring with SIMILAR");
+  } else if ((name == "substring" || name.starts_with("regexp_")) && call.n_args >= 2) {
+    require_previous_pattern(*call.args[1]);
+  } else if (name == "similar_to_escape" && call.n_args >= 1) {
+    const std::string_view escape = call.n_args > 1 ? find_string_literal(*call.args[1]).value_or("") : "\\";
+    const std::string_view pattern = find_string_literal(*call.args[0]).value_or("");
+    if (!escape.empty() && pattern.find(fmt::format("{}\"", escape)) != std::string_view::npos)
+      throw_new_syntax("a quoted part in SIMILAR TO");
+  }
+}
+
+void require_previous_with_order(const PgQuery__WithClause* clause) {
+  if (clause == nullptr || clause->recursive == 0) return;
+  std::set<std::string_view> later_names;
+  for (size_t index = clause->n_ctes; index-- > 0;) {
+    visit_nodes(clause->ctes[index]->base, [&](const Node& node) {
+      if (node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR && *node.range_var->schemaname == '\0' &&
+          later_names.contains(node.range_var->relname))
+        throw_new_syntax("a reference to a later item of WITH RECURSIVE");
+    });
+    later_names.insert(clause->ctes[index]->common_table_expr->ctename);
+  }
+}
+
+// Adds the names for the column of `source` that 0.7.0 does not know.
+void add_new_column_names(const PgQuery__RangeFunction& source, std::set<std::string_view>& names) {
+  const PgQuery__Alias* alias = source.alias;
+  if (alias != nullptr && alias->n_colnames > 0) {
+    if (alias->n_colnames == 1 && get_string(*alias->colnames[0]) != alias->aliasname)
+      names.insert(alias->aliasname);
+    return;
+  }
+  if (alias != nullptr && std::string_view(alias->aliasname) == "value") return;
+  for (const Node* item : NodeList(source.functions, source.n_functions)) {
+    const Node& call = *item->list->items[0];
+    if (call.node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
+        get_function_name(*call.func_call).find("_array_elements") != std::string_view::npos)
+      names.insert("value");
+  }
+}
+
+void require_previous_step(const RoutineStep& step) {
+  const auto require_previous_sql = [](const std::optional<RoutineSql>& sql) {
+    if (sql) require_previous_syntax(ParseTree(sql->text).get_root());
+  };
+  require_previous_sql(step.sql);
+  std::ranges::for_each(step.steps, require_previous_step);
+  for (const RoutineBranch& branch : step.branches) {
+    require_previous_sql(branch.condition);
+    std::ranges::for_each(branch.steps, require_previous_step);
+  }
+}
+
+bool is_condition_name(std::string_view name) try {
+  return !list_condition_codes(name).empty();
+} catch (const SqlError& /*error*/) {
+  return false;
+}
+
+void require_previous_conditions(std::string_view body) {
+  constexpr auto kPrecedingWords = std::to_array<std::string_view>(
+      {"when", "or", "raise", "exception", "warning", "notice", "info", "log", "debug", "errcode"});
+  bool may_be_condition = false;
+  for (const Token& token : scan_tokens(body)) {
+    if (token.is_symbol(':') || token.is_symbol('=')) continue;
+    const std::string name = token.is_identifier() ? token.decode_identifier()
+                             : token.kind == TokenKind::kString
+                                 ? std::string(token.text.substr(1, token.text.size() - 2))
+                                 : "";
+    if (std::exchange(may_be_condition, std::ranges::count(kPrecedingWords, name) != 0) &&
+        is_condition_name(name) && std::ranges::count(kPreviousConditionNames, name) == 0)
+      throw_new_syntax("the condition " + name);
+  }
+}
+
+}  // namespace
+
+void require_previous_syntax(const Node& root) {
+  if (get_active_version() != kFirstClusterVersion) return;
+  std::set<std::string_view> new_column_names;
+  std::set<std::string_view> used_column_names;
+  const auto check_node = [&](const Node& node) {
+    if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL) {
+      require_previous_call(*node.func_call);
+    } else if (node.node_case == PG_QUERY__NODE__NODE_A_EXPR) {
+      const PgQuery__AExpr& operation = *node.a_expr;
+      const std::string_view name = get_string(*operation.name[operation.n_name - 1]);
+      if (operation.lexpr != nullptr && (name == "~" || name == "~*" || name == "!~" || name == "!~*"))
+        require_previous_pattern(*operation.rexpr);
+    } else if (node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT) {
+      require_previous_with_order(node.select_stmt->with_clause);
+    } else if (node.node_case == PG_QUERY__NODE__NODE_RANGE_FUNCTION) {
+      add_new_column_names(*node.range_function, new_column_names);
+    } else if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
+      const Node& field = *node.column_ref->fields[node.column_ref->n_fields - 1];
+      if (field.node_case == PG_QUERY__NODE__NODE_STRING) used_column_names.insert(get_string(field));
+    }
+  };
+  visit_nodes(root.base, check_node);
+  for (const std::string_view name : new_column_names) {
+    if (used_column_names.contains(name))
+      throw_new_syntax(fmt::format("the name \"{}\" for the column of a function in FROM", name));
+  }
+}
+
+void require_previous_syntax(const StoredFunction& function) {
+  if (get_active_version() != kFirstClusterVersion) return;
+  if (function.record.find_renumbered_parameter()) throw_new_syntax("$n after an OUT parameter");
+  if (function.record.language != "sql") require_previous_conditions(function.record.body);
+  require_previous_step(function.routine.body);
+}
+
+}  // namespace redoguard::sql

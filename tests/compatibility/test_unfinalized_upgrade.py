@@ -1,0 +1,121 @@
+"""A database of release 0.7.0, before and after `upgrade finalize`."""
+
+import struct
+
+import psycopg
+import pytest
+
+from compatibility.stored_database import run_archive
+from operations.backups import Backup
+
+GROUP = r"substring(name FROM '\d{4}-(.*?)-')"  # Of '2027-a-b-', 'a-b' in 0.7.0 and 'a' since.
+UNCHANGED_CONDITION = r"name ~ '^\d+$'"
+CHANGED_CONDITION = r"name ~ '\x4e00'"
+# The object, its creation and removal, and a value for which the releases disagree.
+CHANGED_OBJECTS = [
+    ('index "groups"', f"CREATE UNIQUE INDEX groups ON files ({GROUP})", "DROP INDEX groups", "2027-a-b-"),
+    (
+        'index "first"',
+        f"CREATE INDEX first ON files (name) WHERE {CHANGED_CONDITION}",
+        "DROP INDEX first",
+        "N00",
+    ),
+    (
+        'generated column "part"',
+        f"ALTER TABLE files ADD part text GENERATED ALWAYS AS ({GROUP}) STORED",
+        "ALTER TABLE files DROP part",
+        "2027-c-d-",
+    ),
+    (
+        'constraint "words"',
+        "ALTER TABLE files ADD CONSTRAINT words CHECK (name NOT SIMILAR TO '[[:alpha:]_]+')",
+        "ALTER TABLE files DROP CONSTRAINT words",
+        "a.b",
+    ),
+]
+NEW_DEFINITIONS = [
+    """CREATE INDEX ON files (substring(name SIMILAR '%#"a#"%' ESCAPE '#'))""",
+    r"ALTER TABLE files ADD CHECK (name !~ '\U0001F600')",
+    """CREATE DOMAIN code AS text CHECK (VALUE SIMILAR TO '#"a#"%' ESCAPE '#')""",
+    "CREATE VIEW elements AS SELECT value FROM jsonb_array_elements('[1]')",
+    "CREATE VIEW items AS WITH RECURSIVE a AS (SELECT * FROM b), b AS (SELECT 1 AS n) SELECT * FROM a",
+    "CREATE FUNCTION catch() RETURNS void LANGUAGE plpgsql"
+    " AS 'BEGIN NULL; EXCEPTION WHEN invalid_regular_expression THEN NULL; END'",
+    "CREATE FUNCTION subtract(OUT result int, int, int) LANGUAGE plpgsql AS 'BEGIN result := $2; END'",
+]
+
+
+def test_definitions_mean_the_same_in_both_releases_or_fail(output_directory):
+    with run_archive(output_directory / "cluster", 6) as cluster, cluster.connect("b.1") as connection:
+
+        def uses_index(condition):
+            plan = connection.execute(f"EXPLAIN SELECT * FROM files WHERE name = '1' AND {condition}")
+            return "Index" in str(plan.fetchall())
+
+        def require_refused_values():
+            for description, _, _, value in CHANGED_OBJECTS:
+                with connection.transaction(force_rollback=True):
+                    for other_description, _, removal, _ in CHANGED_OBJECTS:
+                        if other_description != description:
+                            connection.execute(removal)
+                    with pytest.raises(psycopg.errors.FeatureNotSupported, match=description):
+                        connection.execute(f"INSERT INTO files VALUES ('{value}')")
+
+        connection.execute("CREATE TABLE files (name text)")
+        connection.execute(f"CREATE INDEX ON files (name) WHERE {UNCHANGED_CONDITION}")
+        for statement in NEW_DEFINITIONS:
+            with pytest.raises(psycopg.errors.FeatureNotSupported, match="upgrade finalize"):
+                connection.execute(statement)
+        for _, creation, _, _ in CHANGED_OBJECTS:
+            connection.execute(creation)
+        connection.execute("INSERT INTO files VALUES ('2027-x-')")
+        upsert = f"INSERT INTO files VALUES ('2028-x-') ON CONFLICT ({GROUP}) DO NOTHING"
+        assert connection.execute(upsert).rowcount == 0
+        require_refused_values()
+
+        cluster.run_command("upgrade", "finalize")
+        connection.execute("ALTER TABLE files RENAME name TO path; ALTER TABLE files RENAME path TO name")
+        require_refused_values()
+        assert uses_index(UNCHANGED_CONDITION) and not uses_index(CHANGED_CONDITION)
+        for _, creation, removal, _ in CHANGED_OBJECTS:
+            connection.execute(removal)
+            connection.execute(creation)
+        for statement in NEW_DEFINITIONS:
+            connection.execute(statement)
+        for _, _, _, value in CHANGED_OBJECTS:
+            connection.execute(f"INSERT INTO files VALUES ('{value}')")
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            connection.execute("INSERT INTO files VALUES ('2028-a-')")
+        assert uses_index(CHANGED_CONDITION)
+        assert connection.execute("SELECT subtract(5, 3)").fetchall() == [(5,)]
+
+
+def compute_crc32c(content):
+    checksum = 0xFFFFFFFF
+    for byte in content:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = (checksum >> 1) ^ (0x82F63B78 if checksum & 1 else 0)
+    return checksum ^ 0xFFFFFFFF
+
+
+def has_previous_checksum(file):
+    """Whether the first block of a backup's file is valid for release 0.7.0; see docs/formats.md."""
+    backup_id = file.with_name("catalog-0").read_bytes()[16:24]
+    content = file.read_bytes()
+    checksum, _, header_size = struct.unpack_from("<IIQ", content)
+    position = struct.pack("<QQ", int(file.name.removeprefix("blocks-")), 0)
+    return checksum == compute_crc32c(backup_id + position + content[4 : 24 + header_size])
+
+
+def test_previous_release_reads_no_block_from_after_the_finalization(output_directory):
+    with run_archive(output_directory / "cluster", 6) as cluster:
+        backup = Backup(cluster)
+        backup.run_command()
+        previous_files = set(backup.directory.glob("blocks-*"))
+        cluster.run_command("upgrade", "finalize")
+        backup.run_command()
+        files = set(backup.directory.glob("blocks-*"))
+        assert set(filter(has_previous_checksum, files)) == previous_files != files
+        assert (backup.directory / "catalog-0").read_bytes()[4] == 1
+        assert "intact" in backup.run_command("--verify").stdout
