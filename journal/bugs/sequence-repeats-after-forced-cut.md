@@ -35,10 +35,10 @@ A model's test of the fixes found three.
 
 | Gap | Fix | Limit |
 |---|---|---|
-| If the new etcd was founded before the promotion, the standby wrote its outdated record into it without the mark, and a value repeated | A forced promotion sets the mark too, if one site is empty and another is empty or unreachable. A mark by the standby that fills the store would fork the record, and shrink the shares after a mere loss of etcd | The same two failures with an intact etcd also shrink the shares. **Open:** the new etcd has a majority, but no empty site is reachable at the promotion |
+| If the new etcd was founded before the promotion, the standby wrote its outdated record into it without the mark, and a value repeated | A forced promotion sets the mark too, if one site is empty and another is empty or unreachable. A mark by the standby that fills the store would fork the record, and shrink the shares after a mere loss of etcd | The same two failures with an intact etcd also shrink the shares. If no empty site is reachable, the store itself shows that it is new: whoever fills it writes the epoch under a second key, which forks nothing |
 | A restore to an SCN between two forced promotions took the branch of the later one, so small sequences failed with 2200H | The record has only its newest branch. If all promotions used etcd and the generation equals their count, promotion n had generation n, and the restore takes that | **Open:** other histories keep the newest branch. The slot is derived from today's sites, so adding or removing a site that sorts before the promoted one can give 2200H until a `setval` |
-| Each epoch with an empty site uses up a generation, so six switchovers left 26 `smallint` values instead of 720 | None. The record does not show whether the site has stayed empty, and exempting switchovers would remove a protection against repeated values | **Open.** It needs a new field in the record |
+| Each epoch with an empty site uses up a generation, so six switchovers left 26 `smallint` values instead of 720 | A switchover uses none. A promotion without etcd needs the other sites to be off, so their next epoch begins by a restart or a failover. One that names a site in `--sites-off` now uses one too, because that site may return empty | If the operator's statement was false, a switchover no longer protects by chance. **Open:** failovers and restarts beside an empty site, for which the record would have to show that the site has stayed empty |
 
-`ForcedPromotionAfterTheLossOfTwoSitesDistrustsTheGenerationsOfTheStore` and `RestoreTakesTheBranchOfItsTargetOnlyIfTheHistoryDeterminesIt` cover the two fixes.
+`ForcedPromotionAfterTheLossOfTwoSitesDistrustsTheGenerationsOfTheStore` and `RestoreTakesTheBranchOfItsTargetOnlyIfTheHistoryDeterminesIt` cover the first two fixes, `SwitchoverBesideAnEmptySiteUsesNoGeneration` and `RestartWithoutASiteDoesNotRepeatTheBranchOfItsUnnoticedPromotion` the third.
 
 **Tests.** `SiteThatLostItsDiskDoesNotRepeatTheBranchOfAnUnnoticedPromotion`, `test_copies_of_a_promoted_database_skip_the_values_of_lost_commits`, `RestoreKeepsTheBranchOfAForcedPromotionThatPrecedesItsTarget` and `NewStoreIssuesNoGenerationOfTheLostOne`.

@@ -196,6 +196,9 @@ void ClusterObserver::accept_snapshot(const std::vector<StoredValue>& values) {
     snapshot_.record_revision = values[0].revision;
     snapshot_.record_change_time = now;
     snapshot_.record.reset();
+    snapshot_.restored_epoch_id.reset();
+    if (values[1].value.size() == sizeof(uint64_t))
+      snapshot_.restored_epoch_id = load_unaligned<uint64_t>(values[1].value.data());
     if (Result<ClusterRecord> record = decode_cluster_record(record_value)) {
       snapshot_.record = std::move(*record);
       offer_record(*snapshot_.record);

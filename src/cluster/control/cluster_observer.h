@@ -21,7 +21,8 @@ class ClusterObserver {
     uint64_t record_revision = 0;  // Of kRecordKey. While it is 0, `record` is that of kReleasedRecordKey.
     std::optional<ClusterRecord> record;
     TimePoint record_change_time;
-    std::vector<ObservedLease> leases;  // Instance n has index n - 1.
+    std::optional<uint64_t> restored_epoch_id;  // See SiteCoordinator::restore_stored_record.
+    std::vector<ObservedLease> leases;          // Instance n has index n - 1.
 
     [[nodiscard]] uint64_t get_newest_revision() const;
   };

@@ -134,14 +134,15 @@ bool has_superseded_fork(const ClusterRecord& record, const ClusterConfiguration
   });
 }
 
-// Whether the store may have been founded anew from the outdated record of a surviving site: at least one
-// site has lost its disk, and another one has too or is unreachable.
-bool may_have_lost_store(const std::vector<SiteTopology>& sites, const SiteStatuses& statuses) {
+// Whether the store may have been founded anew from the outdated record of a surviving site: two sites
+// are empty or unreachable, and one is empty or the store shows that it is new.
+bool may_have_lost_store(const std::vector<SiteTopology>& sites, const SiteStatuses& statuses,
+                         bool is_store_new) {
   const auto empty_count =
       std::ranges::count_if(statuses, [](const auto& entry) { return entry.second.is_empty(); });
   const auto unreachable_count =
       std::ranges::count_if(sites, [&](const SiteTopology& site) { return !statuses.contains(site.name); });
-  return empty_count > 0 && empty_count + unreachable_count > 1;
+  return (empty_count > 0 || is_store_new) && empty_count + unreachable_count > 1;
 }
 
 }  // namespace
@@ -162,7 +163,7 @@ Epoch find_last_common_epoch(const ClusterRecord& record, const SiteStatus& stat
 }
 
 ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
-                          const SiteStatuses& statuses) {
+                          const SiteStatuses& statuses, bool is_store_new) {
   ClusterRecord next = record;
   ClusterConfiguration& configuration = next.configuration;
   const SiteStatus& target = statuses.at(record.promotion->target);
@@ -210,11 +211,15 @@ ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTop
   configuration.version = select_start_scn(record, sites, target);
   if (!promotion.is_lossless) {
     begin_branch(next.branch, sites, promotion.target);
-    if (may_have_lost_store(sites, statuses)) next.branch.last_generation = kUnknownGeneration;
+    if (may_have_lost_store(sites, statuses, is_store_new)) next.branch.last_generation = kUnknownGeneration;
   }
   // A site that has lost its disk may have been promoted without the store, and must not get that branch
-  // again.
-  if (std::ranges::any_of(statuses, [](const auto& entry) { return entry.second.is_empty(); }))
+  // again. That needs the other sites to be off, so their next epoch begins by a restart or a failover. A
+  // site that they state to be off may return empty later.
+  const bool has_empty_site =
+      std::ranges::any_of(statuses, [](const auto& entry) { return entry.second.is_empty(); });
+  if ((has_empty_site && promotion.reason != PromotionReason::kSwitchover) ||
+      (promotion.is_lossless && !promotion.sites_off.empty()))
     next.branch.child_generation = 0;
   configuration.primary_site = promotion.target;
   configuration.protection_mode = promotion.protection_mode;

@@ -7,8 +7,9 @@
 namespace redoguard {
 
 // Returns `record` with its pending promotion turned into a new epoch. The target's tails are final.
+// `is_store_new` means that the store has received the current epoch from a site, after losing its data.
 [[nodiscard]] ClusterRecord begin_epoch(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
-                                        const SiteStatuses& statuses);
+                                        const SiteStatuses& statuses, bool is_store_new = false);
 // Drops the oldest epochs beyond `max_epoch_count`, but none that `target` needs to adopt the new epoch of
 // `record` and to apply the redo after its checkpoint.
 void trim_history(ClusterRecord& record, const SiteStatus& target, size_t max_epoch_count);

@@ -269,7 +269,9 @@ void PromotionDriver::record_tail_times(const SiteStatus& status) {
 }
 
 ClusterRecord PromotionDriver::plan_epoch(const ClusterRecord& record, const SiteStatuses& statuses) {
-  ClusterRecord next = begin_epoch(record, context_.identity.sites, statuses);
+  ClusterRecord next =
+      begin_epoch(record, context_.identity.sites, statuses,
+                  context_.observer.get_snapshot().restored_epoch_id == record.get_epoch_id());
   const SiteStatus& status = statuses.at(next.configuration.primary_site);
   record_tail_times(status);
   const TimePoint now = context_.loop.get_time();

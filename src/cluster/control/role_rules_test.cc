@@ -385,6 +385,33 @@ TEST_F(RoleRulesTest, SiteThatLostItsDiskDoesNotRepeatTheBranchOfAnUnnoticedProm
   EXPECT_GT(record_.branch.generation, unnoticed.generation);
 }
 
+TEST_F(RoleRulesTest, SwitchoverBesideAnEmptySiteUsesNoGeneration) {
+  statuses_["c"].control = {};
+  record_.promotion =
+      Promotion{.id = 99, .target = "b", .reason = PromotionReason::kSwitchover, .is_lossless = true};
+  EXPECT_EQ(begin_epoch(record_, sites_, statuses_).branch, record_.branch);
+}
+
+// The record does not show that the site has stayed empty.
+TEST_F(RoleRulesTest, SecondEpochBesideAnEmptySiteUsesNoGeneration) {
+  statuses_["c"].control = {};
+  promote_site("b");
+  update_branch(record_.branch, sites_, true);
+  record_.promotion =
+      Promotion{.id = 99, .target = "b", .reason = PromotionReason::kRestart, .is_lossless = true};
+  ASSERT_EQ(begin_epoch(record_, sites_, statuses_).branch.child_generation, 0) << "the known issue is fixed";
+  GTEST_SKIP() << "expected failure: the epoch uses a generation";
+}
+
+TEST_F(RoleRulesTest, RestartWithoutASiteDoesNotRepeatTheBranchOfItsUnnoticedPromotion) {
+  statuses_.erase("c");
+  record_.promotion =
+      Promotion{.id = 99, .target = "a", .reason = PromotionReason::kManualFailover, .is_lossless = true};
+  EXPECT_EQ(begin_epoch(record_, sites_, statuses_).branch, record_.branch);
+  record_.promotion->sites_off = {"c"};
+  EXPECT_EQ(begin_epoch(record_, sites_, statuses_).branch.child_generation, 0);
+}
+
 TEST_F(RoleRulesTest, ForcedPromotionAfterTheLossOfTwoSitesDistrustsTheGenerationsOfTheStore) {
   record_.promotion = Promotion{.id = 99, .target = "c", .reason = PromotionReason::kManualFailover};
   statuses_["a"].control = {};
@@ -395,6 +422,8 @@ TEST_F(RoleRulesTest, ForcedPromotionAfterTheLossOfTwoSitesDistrustsTheGeneratio
   EXPECT_EQ(begin_epoch(record_, sites_, statuses_).branch.last_generation, kUnknownGeneration);
   statuses_.erase("a");
   EXPECT_NE(begin_epoch(record_, sites_, statuses_).branch.last_generation, kUnknownGeneration);
+  EXPECT_EQ(begin_epoch(record_, sites_, statuses_, /*is_store_new=*/true).branch.last_generation,
+            kUnknownGeneration);
 }
 
 TEST_F(RoleRulesTest, ForeignDatabaseIsRefused) {

@@ -308,8 +308,13 @@ Task<StepResult> SiteCoordinator::restore_stored_record(const RoleInputs& inputs
     auto task = context_.commit_record(inputs, std::move(next));
     co_return co_await task;
   }
-  StoreTransaction write{{{kRecordKey, context_.observer.get_snapshot().record_revision}},
-                         {{kRecordKey, encode_control_value(inputs.record)}, {kReleasedRecordKey, {}}}};
+  // A mark in the record would fork it. So the key that is no longer read for a record names the epoch with
+  // which an empty store was filled, and which may be outdated.
+  const Bytes restored_epoch_id =
+      context_.observer.get_snapshot().record ? Bytes() : encode_value(inputs.record.get_epoch_id());
+  StoreTransaction write{
+      {{kRecordKey, context_.observer.get_snapshot().record_revision}},
+      {{kRecordKey, encode_control_value(inputs.record)}, {kReleasedRecordKey, restored_epoch_id}}};
   auto task = context_.observer.execute_transaction(std::move(write));
   const Result<bool> is_applied = co_await task;
   if (is_applied.value_or(false)) {
