@@ -171,6 +171,10 @@ def test_reload_and_stop(deployment):
     deployment.settings += ['log_level = "debug"', "max_connections = 50"]
     deployment.write_config()
     assert "a.1: reloaded; needs a restart for max_connections\n" in deployment.run_command("reload")
+    text = deployment.config_file.read_text().replace("/a.storage", "/a.moved")
+    deployment.config_file.write_text('export_key_file = "export.key"\n' + text)
+    pending_settings = "data_directory, export_key_file, max_connections"
+    assert f"a.storage: reloaded; needs a restart for {pending_settings}\n" in deployment.run_command("reload")
     deployment.config_file.write_text("unknown = ")
     deployment.processes["a.1"].send_signal(signal.SIGHUP)
     wait_until(lambda: "keeping the previous credentials" in deployment.read_log("a.1"), "a refused reload")

@@ -9,11 +9,27 @@
 namespace redoguard {
 namespace {
 
-std::vector<std::string> list_changed_settings(const Config& current, const Config& next) {
+// The description of a process omits the paths and cores, which may differ between machines.
+std::map<std::string, std::string> list_settings(const Config& config, const ProcessName& process) {
+  std::map<std::string, std::string> settings{{"credentials_directory", config.credentials.directory},
+                                              {"export_key_file", config.export_key_file}};
+  for (const auto& [name, value] : describe_process(config).settings) settings[name] = value;
+  settings.erase("encrypts_exports");
+  const SiteConfig* site = config.find_site(process.site).value_or(nullptr);
+  if (site != nullptr && process.instance == InstanceId{}) {
+    settings["data_directory"] = site->storage.data_directory;
+    settings["dedicated_cores"] = fmt::format("{}", site->storage.dedicated_cores);
+  } else if (const Result<const InstanceConfig*> instance = config.find_instance(process)) {
+    settings["dedicated_cores"] = fmt::format("{}", (*instance)->dedicated_cores);
+  }
+  return settings;
+}
+
+std::vector<std::string> list_changed_settings(const Config& current, const Config& next,
+                                               const ProcessName& process) {
   std::map<std::string, std::array<std::string, 2>> values;
-  for (const auto& [name, value] : describe_process(current).settings) values[name][0] = value;
-  for (const auto& [name, value] : describe_process(next).settings) values[name][1] = value;
-  values["credentials_directory"] = {current.credentials.directory, next.credentials.directory};
+  for (const auto& [name, value] : list_settings(current, process)) values[name][0] = value;
+  for (const auto& [name, value] : list_settings(next, process)) values[name][1] = value;
   std::vector<std::string> names;
   for (const auto& [name, pair] : values) {
     if (pair[0] != pair[1]) names.push_back(name);
@@ -70,7 +86,7 @@ Result<ReloadResult> ProcessController::adopt_files() {
   config_.log_level = new_config->log_level;
   spdlog::set_level(spdlog::level::from_str(config_.log_level));
   update_description();
-  return ReloadResult{list_changed_settings(config_, *new_config)};
+  return ReloadResult{list_changed_settings(config_, *new_config, process_)};
 }
 
 void ProcessController::adopt_sites(const Config& new_config) {
