@@ -11,6 +11,9 @@ the base backup counts as damaged, so `status` reports it and a full one replace
 
 **Cost.** One full base backup for each such repair, and reads from the synchronous standby while the distant one is unchecked. Before cluster version 7, the identifier does not survive a restart of the command.
 
-**Open.** Until the replacement is complete, and for earlier SCNs, a restore still has the page that the site had.
+**Second fix.** Until the replacement was complete, and for earlier SCNs, a restore still had the site's page. Before such a base backup counts as restorable, the command now compares its page SCNs with those that a checked site has recorded,
+and adds a layer with the later pages. Refusing the unchecked source was rejected, because it may be the only undamaged one. No redo is archived during that comparison. `test_base_backup_has_no_outdated_page_of_an_unchecked_source` shows it.
+
+**What no fix can cover.** If no checked site is reachable, nothing that the command can read differs from a site that never received the commit: the page is valid, its recorded SCN is gone, and its redo precedes the checkpoint.
 
 **Test.** `test_following_replaces_unchecked_pages_after_the_seed_of_their_site`.

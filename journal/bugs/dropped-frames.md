@@ -7,8 +7,11 @@ offset where no other site has a frame. As a primary it shipped them to a laggin
 
 **Fix.** The frame scanner and the validation of appends use the same comparison, so the damage begins at the cut and is repaired from there. A closed or empty site is exempt, because it gets the cuts before its truncation.
 
-**Not covered.** Frames of a fork that has the number of the current epoch. A bound on their SCNs would tell only the forks with a lower start SCN, and epochs of early releases do not keep such a bound.
+**Forks with the current epoch's number** were found by reading. Their SCNs tell them apart: a frame of the current epoch is at least at the start SCN in the record's version, and at most at the SCN of a later position of its stream.
+I had first rejected such a bound, because it seemed to need a fixed upper limit, which a long epoch would pass. Epochs of early releases have low versions, and so no lower bound. `verify`, seeds and backups check the references into such frames instead.
 
-**Tests.** `CorruptionRepairTest.RepairsAndRefusesFramesOfADroppedHistory`.
+**Not covered.** Once the epoch has ended, the record no longer has its start SCN. And two lossless promotions without etcd from one record get the same start SCN.
+
+**Tests.** `CorruptionRepairTest.RepairsAndRefusesFramesOfADroppedHistory`, `DroppedForkTest` and `ChecksTheReferencesIntoFramesOfAForkWithTheSameEpochNumber`.
 
 **Cost.** One binary search of the cuts per frame.

@@ -115,6 +115,36 @@ def test_backup_replaces_an_outdated_page_at_its_next_change(start_cluster, foll
     assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn) == [(3,)]
 
 
+def test_base_backup_has_no_outdated_page_of_an_unchecked_source(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    backup = Backup(cluster)
+    lose_inserted_row(cluster, "c")
+    wait_for_checkpoints(cluster, "a", "c")
+    backup.run_command("--site", "c")
+    cluster.run_dev("down")
+    scn = backup.get_listing()["series"][-1]["last_scn"]
+    assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn) == [(2,)]
+
+
+class OutdatedPageFound(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=OutdatedPageFound, reason="see docs/known-issues.md")
+def test_backup_of_only_an_unchecked_site_has_no_outdated_page(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    backup = Backup(cluster)
+    lose_inserted_row(cluster, "c")
+    wait_for_checkpoints(cluster, "a", "c")
+    for site in "ab":
+        cluster.run_dev("kill", f"{site}.storage")
+    backup.run_command("--timeout", "2s", check=False)
+    cluster.run_dev("down")
+    scn = backup.get_listing()["series"][-1]["last_scn"]
+    if backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn) == [(1,)]:
+        raise OutdatedPageFound
+
+
 def test_increment_replaces_an_outdated_page_of_its_parent(start_cluster):
     cluster = start_cluster(instance_count=1, settings=SETTINGS)
     backup = Backup(cluster)

@@ -297,3 +297,15 @@ def test_backup_without_etcd_needs_the_write_lease_of_the_primary(start_cluster)
     cluster.run_dev("kill", "a.1")
     result = backup.run_command("--timeout", "3s", check=False)
     assert result.returncode == 1 and "is known to hold them all" in result.stderr
+
+
+def test_backup_without_standbys_fails_only_for_an_unprotected_commit(start_cluster):
+    cluster = start_cluster(instance_count=1, settings={"automatic_failover": False})
+    backup = Backup(cluster)
+    cluster.run_command("set-protection", "maximum-protection")
+    cluster.run_dev("kill", "c.storage")
+    scn = commit_statement(cluster, "CREATE TABLE payments (row_id int)")
+    with cluster.connect("a.1") as connection:
+        cluster.run_dev("kill", "b.storage")
+        backup.run_command("--timeout", "2s")
+        assert backup.get_listing()["series"][-1]["last_scn"] >= scn

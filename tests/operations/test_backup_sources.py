@@ -66,7 +66,8 @@ def test_backup_checks_a_partly_deleted_frame_that_only_its_source_holds(start_c
     assert query_newest_state(backup, "SELECT content FROM documents") == [(LARGE_VALUE,)]
 
 
-def test_backup_does_not_take_equal_damage_on_two_sites_for_a_value(start_cluster):
+@pytest.mark.parametrize("stopped_sites", ["", "abc"], ids=["with_instances", "without_instances"])
+def test_backup_does_not_take_equal_damage_on_two_sites_for_a_value(start_cluster, stopped_sites):
     cluster = start_cluster(instance_count=1, settings=SETTINGS)
     backup = Backup(cluster)
     insert_large_value(cluster)
@@ -75,7 +76,12 @@ def test_backup_does_not_take_equal_damage_on_two_sites_for_a_value(start_cluste
         redo_file = get_data_directory(cluster, site) / "redo-000000"
         with redo_file.open("r+b") as file:
             file.write(b"\xff" * redo_file.read_bytes().index(VALUE_MARKER))
-    backup.run_command()
+    for site in stopped_sites:
+        cluster.run_dev("stop", f"{site}.1")
+    # Without instances the redo does not advance, so the command waits for this long at its end. It then fails
+    # if the stop has left a commit of the collector unprotected.
+    result = backup.run_command(*(["--timeout", "4s"] if stopped_sites else []), check=not stopped_sites)
+    assert result.returncode == 0 or "commits may be missing" in result.stderr
     assert query_newest_state(backup, "SELECT content FROM documents") == [(LARGE_VALUE,)]
 
 

@@ -32,13 +32,12 @@ CheckpointReader::CheckpointReader(OperatorContext& context, std::string site, c
               std::move(site),
               status.view.record.configuration.database_id,
               {status.view.storage_start_id, status.view.record.revision}},
-      epoch_(status.view.record.configuration.epoch),
-      cuts_(status.view.record.configuration.cuts),
+      configuration_(status.view.record.configuration),
       checks_(std::move(checks)) {}
 
 bool CheckpointReader::is_open_on(const StorageStatus& status) const {
   return status.view.storage_start_id == source_.handle.storage_start_id &&
-         status.view.record.configuration.epoch == epoch_;
+         status.view.record.configuration.epoch == configuration_.epoch;
 }
 
 Future<Result<StorageStatus>> CheckpointReader::acquire_hold(HoldScope scope) {
@@ -97,8 +96,8 @@ Task<Result<CheckpointReader::PageSet>> CheckpointReader::find_skippable_pages(
   if (!status) co_return tl::unexpected(status.error());
   // Keeps no record, because the parts of a transaction that commits later may be below the checkpoint's SCN.
   const EpochCut limit{{}, checkpoint_.starts, {}};
-  const Result<DroppedRedo> redo =
-      co_await scan_dropped_redo(context, source_.site, status->storage, limit, checkpoint_.starts);
+  const Result<DroppedRedo> redo = co_await scan_dropped_redo(context, source_.site, status->storage, limit,
+                                                              checkpoint_.starts, checks_.reader_name);
   if (!redo) co_return tl::unexpected(redo.error());
   for (const PageId page_id : *corrupt_page_ids) {
     if (!redo->page_ids.contains(page_id)) continue;
@@ -116,9 +115,11 @@ Task<Result<>> CheckpointReader::verify_pages(const std::vector<PageId>& ascendi
   co_return get_outcome(page_ids);
 }
 
-Result<> CheckpointReader::verify_values(const std::vector<StreamRange>& ranges) {
-  if (!checks_.check_values) return {};
-  return checks_.check_values(source_.site, ranges).map([this] { source_.context.restart_timeout(); });
+Result<Scn> CheckpointReader::verify_values(const std::vector<StreamRange>& ranges) {
+  if (!checks_.check_values) return Scn{};
+  Result<Scn> scn = checks_.check_values(source_.site, ranges);
+  if (scn) source_.context.restart_timeout();
+  return scn;
 }
 
 Task<Result<>> CheckpointReader::verify_database(PageId page_limit) {
@@ -130,7 +131,7 @@ Task<Result<>> CheckpointReader::verify_database(PageId page_limit) {
     if (!outcome) co_return outcome;
   }
   are_pages_verified_ = true;
-  const Result<> outcome = are_values_verified_ ? Result<>() : verify_values({});
+  const Result<> outcome = are_values_verified_ ? Result<>() : get_outcome(verify_values({}));
   are_values_verified_ = outcome.has_value();
   co_return outcome;
 }
@@ -189,14 +190,10 @@ Task<Result<>> CheckpointReader::read_pages(const std::vector<PageId>& ascending
 
 // The verification says nothing about the values of rows that were removed since the checkpoint.
 Result<> CheckpointReader::verify_values_during_read(const std::vector<StreamRange>& ranges) {
-  if (Result<> outcome = verify_values(ranges); !outcome) {
-    are_values_verified_ = false;
-    return outcome;
-  }
-  if (!checks_.find_unused_scn) return {};
-  return checks_.find_unused_scn(source_.site, {}).map([this](std::optional<Scn> scn) {
-    consistent_scn_ = std::max(consistent_scn_, scn.value());
-  });
+  const Result<Scn> scn = verify_values(ranges);
+  if (!scn) are_values_verified_ = false;
+  consistent_scn_ = std::max(consistent_scn_, scn.value_or(Scn{}));
+  return get_outcome(scn);
 }
 
 Task<Result<std::vector<StreamRange>>> CheckpointReader::list_value_ranges(ValuePosition start) {
@@ -240,9 +237,11 @@ Task<Result<>> CheckpointReader::verify_absent_values(const std::vector<StreamRa
 }
 
 void CheckpointReader::select_values(const std::vector<StreamRange>& ranges, ValueReadOptions options) {
-  value_reader_.emplace(source_, cuts_, ranges, std::move(options),
-                        std::bind_front(&CheckpointReader::verify_values_during_read, this),
-                        are_values_verified_);
+  Scn max_scn;
+  for (const StreamPosition& start : checkpoint_.starts) max_scn = std::max(max_scn, start.scn);
+  value_reader_.emplace(
+      source_, configuration_.cuts, EpochScnRange(configuration_, max_scn), ranges, std::move(options),
+      std::bind_front(&CheckpointReader::verify_values_during_read, this), are_values_verified_);
 }
 
 }  // namespace redoguard

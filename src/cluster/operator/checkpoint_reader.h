@@ -69,12 +69,11 @@ class CheckpointReader {
   Task<Result<PageSet>> find_unused_corrupt_pages(const std::vector<PageId>& page_ids);
   // Also fails if the redo of `checkpoint_` changes one.
   Task<Result<PageSet>> find_skippable_pages(const std::vector<PageId>& page_ids);
-  [[nodiscard]] Result<> verify_values(const std::vector<StreamRange>& ranges);
+  [[nodiscard]] Result<Scn> verify_values(const std::vector<StreamRange>& ranges);
   [[nodiscard]] Result<> verify_values_during_read(const std::vector<StreamRange>& ranges);
 
   SourceClient source_;
-  Epoch epoch_;
-  std::vector<EpochCut> cuts_;
+  ClusterConfiguration configuration_;
   TableChecks checks_;
   std::optional<HoldClient> hold_;
   Checkpoint checkpoint_;  // Selected only while the handle has its SCN.

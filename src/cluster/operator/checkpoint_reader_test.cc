@@ -175,10 +175,10 @@ TEST_F(CheckpointReaderTest, ReturnsARepairedValueAndFailsWithoutARepair) {
     is_corrupt = !is_corrupt;
   };
   checks.check_values = [&](const std::string& /*site*/,
-                            const std::vector<StreamRange>& /*ranges*/) -> Result<> {
+                            const std::vector<StreamRange>& /*ranges*/) -> Result<Scn> {
     if (is_corrupt && !can_repair) return make_error(ErrorCode::kCorruption, "no intact copy");
     if (is_corrupt) flip_value_bit();
-    return {};
+    return kUnusedScn;
   };
   for (int variant = 0; variant < 8; ++variant) {
     SCOPED_TRACE(variant);
@@ -198,9 +198,10 @@ TEST_F(CheckpointReaderTest, ReturnsARepairedValueAndFailsWithoutARepair) {
 
 TEST_F(CheckpointReaderTest, ChecksTheReferencesIntoValidFramesOfADroppedHistory) {
   std::vector<StreamRange> checked_ranges;
-  checks.check_values = [&](const std::string& /*site*/, const std::vector<StreamRange>& ranges) -> Result<> {
+  checks.check_values = [&](const std::string& /*site*/,
+                            const std::vector<StreamRange>& ranges) -> Result<Scn> {
     checked_ranges = ranges;
-    if (ranges.empty()) return {};
+    if (ranges.empty()) return kUnusedScn;
     return make_error(ErrorCode::kCorruption, "no intact copy");
   };
   StorageStatus status = site.get_status();
@@ -214,9 +215,24 @@ TEST_F(CheckpointReaderTest, ChecksTheReferencesIntoValidFramesOfADroppedHistory
   }
 }
 
+TEST_F(CheckpointReaderTest, ChecksTheReferencesIntoFramesOfAForkWithTheSameEpochNumber) {
+  checks.check_values = [](const std::string& /*site*/,
+                           const std::vector<StreamRange>& /*ranges*/) -> Result<Scn> {
+    return make_error(ErrorCode::kCorruption, "no intact copy");
+  };
+  StorageStatus status = site.get_status();
+  status.view.record.configuration.cuts.push_back({Epoch{}, {{}, {}}, {}});
+  for (const uint64_t version : {uint64_t{1}, kEpochScnGap}) {
+    status.view.record.configuration.version = version;
+    reader.emplace(context, site.settings.site, status, checks);
+    ASSERT_TRUE(run_task(reader->select_checkpoint(status.checkpoint)));
+    EXPECT_EQ(read_values().has_value(), version == 1);
+  }
+}
+
 TEST_F(CheckpointReaderTest, ChecksTheReferencesIntoRangesThatTheSiteHasNotListed) {
   std::vector<StreamRange> checked_ranges;
-  Result<> outcome = make_error(ErrorCode::kCorruption, "missing");
+  Result<Scn> outcome = make_error(ErrorCode::kCorruption, "missing");
   checks.check_values = [&](const std::string& /*site*/, const std::vector<StreamRange>& ranges) {
     checked_ranges = ranges;
     return outcome;
@@ -228,7 +244,7 @@ TEST_F(CheckpointReaderTest, ChecksTheReferencesIntoRangesThatTheSiteHasNotListe
   std::erase_if(ranges, [&](const StreamRange& range) { return std::ranges::count(absent_ranges, range); });
   EXPECT_EQ(get_error_code(run_task(reader->verify_absent_values(ranges))), ErrorCode::kCorruption);
   EXPECT_EQ(checked_ranges, absent_ranges);
-  outcome = {};  // As after a repair.
+  outcome = kUnusedScn;  // As after a repair.
   EXPECT_EQ(get_error_code(run_task(reader->verify_absent_values(ranges))), ErrorCode::kUnavailable);
 }
 
@@ -237,7 +253,8 @@ TEST_F(CheckpointReaderTest, EqualCopyDoesNotConfirmBytesWithoutAFrameHeader) {
   ASSERT_TRUE(write_checkpoint(append_values(1, kPageSize)));
   site.disk.flip_bit(kFirstContainer, offsetof(FrameHeader, offset) + 2);
   std::vector<StreamRange> checked_ranges;
-  checks.check_values = [&](const std::string& /*site*/, const std::vector<StreamRange>& ranges) -> Result<> {
+  checks.check_values = [&](const std::string& /*site*/,
+                            const std::vector<StreamRange>& ranges) -> Result<Scn> {
     checked_ranges = ranges;
     return make_error(ErrorCode::kCorruption, "no intact copy");
   };

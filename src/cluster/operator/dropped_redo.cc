@@ -41,11 +41,12 @@ Result<std::vector<StreamPosition>> find_common_starts(const std::string& site, 
 
 Task<Result<DroppedRedo>> scan_dropped_redo(OperatorContext& context, const std::string& site,
                                             const StorageStatus& storage, const EpochCut& limit,
-                                            const std::vector<StreamPosition>& starts) {
+                                            const std::vector<StreamPosition>& starts,
+                                            std::string_view reader_name) {
   const Scn common_scn = limit.kept.get_minimum(limit.ends.size());
   HoldClient hold(context.loop, site);
   const Result<StorageStatus> held_status =
-      co_await hold.acquire_hold("rejoin", HoldScope::kRetainedRedo, context.settings.request_timeout);
+      co_await hold.acquire_hold(reader_name, HoldScope::kRetainedRedo, context.settings.request_timeout);
   if (!held_status) co_return tl::unexpected(held_status.error());
   const auto is_retained = [](const StreamPosition& start, const StreamExtent& extent) {
     return start.offset >= extent.start.offset;

@@ -20,6 +20,7 @@ struct DroppedRedo {
 // Reads the redo of `site` from `starts` to the tails in `storage`. Fails with kNotFound if some is recycled.
 Task<Result<DroppedRedo>> scan_dropped_redo(OperatorContext& context, const std::string& site,
                                             const StorageStatus& storage, const EpochCut& limit,
-                                            const std::vector<StreamPosition>& starts);
+                                            const std::vector<StreamPosition>& starts,
+                                            std::string_view reader_name);
 
 }  // namespace redoguard

@@ -73,8 +73,8 @@ Task<Result<RewindPlan>> plan_rewind(SiteCopy& copy, EpochCut limit) {
   if (!outcome) co_return tl::unexpected(outcome.error());
   const auto starts = find_common_starts(copy.site, copy.target.storage, limit);
   if (!starts) co_return make_seed_refusal(copy.site, "{}", starts.error().message);
-  const Result<DroppedRedo> dropped =
-      co_await scan_dropped_redo(copy.context, copy.site, copy.target.storage, limit, *starts);
+  const Result<DroppedRedo> dropped = co_await scan_dropped_redo(copy.context, copy.site, copy.target.storage,
+                                                                 limit, *starts, kRewindReaderName);
   if (!dropped &&
       (dropped.error().code == ErrorCode::kNotFound || dropped.error().code == ErrorCode::kCorruption)) {
     co_return make_seed_refusal(copy.site, "{}", dropped.error().message);

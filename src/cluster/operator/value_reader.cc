@@ -4,7 +4,6 @@
 
 #include "cluster/operator/segment_transfer.h"
 #include "common/base/checksum.h"
-#include "common/protocol/kept_frames.h"
 
 namespace redoguard {
 namespace {
@@ -41,9 +40,13 @@ SegmentParts take_ranges(SegmentParts& parts, const std::vector<StreamRange>& ra
 }
 
 // Removes the whole frames of the current history that match their checksums from `parts`, and returns them.
-SegmentParts take_intact_frames(SegmentParts& parts, const std::vector<EpochCut>& cuts) {
+SegmentParts take_intact_frames(SegmentParts& parts, const std::vector<EpochCut>& cuts,
+                                const EpochScnRange& scn_range) {
   SegmentChecker checker;
-  for (const auto& [position, bytes] : parts) std::ignore = checker.check_bytes(position, bytes.get_span());
+  for (const auto& [position, bytes] : parts) {
+    if (!scn_range.excludes_any_frame(position, bytes.get_span()))
+      std::ignore = checker.check_bytes(position, bytes.get_span());
+  }
   std::vector<StreamRange> ranges;
   for (const IntactFrames& frames : checker.get_intact_frames()) {
     if (is_kept_by_cuts(frames, cuts)) ranges.push_back(frames.range);
@@ -59,11 +62,12 @@ uint32_t compute_parts_checksum(const SegmentParts& parts) {
 
 }  // namespace
 
-ValueReader::ValueReader(SourceClient source, std::vector<EpochCut> cuts,
+ValueReader::ValueReader(SourceClient source, std::vector<EpochCut> cuts, EpochScnRange scn_range,
                          const std::vector<StreamRange>& ranges, ValueReadOptions options,
                          ReferenceCheck verify_values, bool are_values_verified)
     : source_(std::move(source)),
       cuts_(std::move(cuts)),
+      scn_range_(scn_range),
       options_(std::move(options)),
       verify_values_(std::move(verify_values)),
       are_values_verified_(are_values_verified),
@@ -135,7 +139,7 @@ Task<Result<>> ValueReader::read_next_ranges(ValueBatch& batch) {
   const bool is_intact = continue_frame_check(std::span(parts).subspan(withheld_count));
   const bool ends_inside_frame = unread_size_ != 0 && !withhold_partial_frame(parts);
   if (!is_intact || !are_values_verified_) {
-    batch.parts = take_intact_frames(parts, cuts_);
+    batch.parts = take_intact_frames(parts, cuts_, scn_range_);
     co_await read_from_other_sites(parts, batch.parts);
     std::ranges::move(std::exchange(provisional_batches_, {}), std::back_inserter(deferred_batches_));
     if (!parts.empty()) deferred_batches_.push_back({list_ranges(parts), compute_parts_checksum(parts)});
@@ -154,7 +158,8 @@ bool ValueReader::continue_frame_check(std::span<const SegmentPart> parts) {
   const ValuePosition start = checker_.get_unchecked_start();
   bool is_intact = true;
   for (const auto& [position, bytes] : parts)
-    is_intact = checker_.check_bytes(position, bytes.get_span()) && is_intact;
+    is_intact = checker_.check_bytes(position, bytes.get_span()) &&
+                !scn_range_.excludes_any_frame(position, bytes.get_span()) && is_intact;
   const std::vector<IntactFrames>& frames = checker_.get_intact_frames();
   const auto first_new = std::ranges::partition_point(frames, [&](const IntactFrames& other) {
     return ValuePosition{other.range.stream, other.range.end} <= start;
@@ -184,7 +189,7 @@ Task<> ValueReader::read_from_other_sites(SegmentParts& unconfirmed_parts, Segme
   for (const std::string& site : options_.other_sites) {
     const std::vector<StreamRange> ranges = list_ranges(unconfirmed_parts);
     Result<SegmentParts> other = co_await read_ranges(site, ranges);
-    const SegmentParts frames = other ? take_intact_frames(*other, cuts_) : SegmentParts();
+    const SegmentParts frames = other ? take_intact_frames(*other, cuts_, scn_range_) : SegmentParts();
     if (frames.empty()) continue;
     spdlog::warn("site {} has a damaged segment, which was read from site {} instead; run `redoguard verify`",
                  source_.site, site);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/operator/source_client.h"
-#include "common/redo/segment_checker.h"
+#include "common/protocol/kept_frames.h"
 
 namespace redoguard {
 
@@ -44,8 +44,9 @@ class ValueReader {
   // Each of the ascending `ranges` fits one request. If `are_values_verified`, a check of all references has
   // just passed, and stands for the checksums of frames that lie partly in a deleted segment. Only then may a
   // batch replace bytes of an earlier one.
-  ValueReader(SourceClient source, std::vector<EpochCut> cuts, const std::vector<StreamRange>& ranges,
-              ValueReadOptions options, ReferenceCheck verify_values, bool are_values_verified);
+  ValueReader(SourceClient source, std::vector<EpochCut> cuts, EpochScnRange scn_range,
+              const std::vector<StreamRange>& ranges, ValueReadOptions options, ReferenceCheck verify_values,
+              bool are_values_verified);
 
   // Calls must not overlap, nor follow a failure.
   Task<Result<ValueBatch>> read_batch();
@@ -77,6 +78,7 @@ class ValueReader {
 
   SourceClient source_;
   std::vector<EpochCut> cuts_;
+  EpochScnRange scn_range_;
   ValueReadOptions options_;
   ReferenceCheck verify_values_;
   bool are_values_verified_;

@@ -9,6 +9,7 @@
 #include "commands/backup/base_repair.h"
 #include "commands/backup/claim_selection.h"
 #include "commands/backup/clock_evidence.h"
+#include "commands/backup/commit_search.h"
 #include "commands/backup/expirer.h"
 #include "commands/backup/file_checker.h"
 #include "commands/backup/instance_status.h"
@@ -16,6 +17,7 @@
 #include "commands/backup/restore_plan.h"
 #include "commands/backup/source_selection.h"
 #include "commands/backup/topology_watcher.h"
+#include "commands/changes/protection_boundary.h"
 #include "common/base/wall_time.h"
 #include "common/protocol/stream_positions.h"
 
@@ -129,7 +131,7 @@ class Archiver {
     const CopyState copy_state = copy_base(source.storage);
     const bool has_copied_base = copy_state != CopyState::kIdle;
 
-    const ApplierStatuses appliers = fetch_standby_appliers(cluster_, state_);
+    const ApplierStatuses appliers = fetch_appliers(cluster_, state_);
     const ClusterRecord record = *state_.record;
     if (!options_.follows && target_epoch_id_ != record.get_epoch_id() && has_write_lease(cluster_, state_))
       leased_epoch_id_ = record.get_epoch_id();
@@ -213,6 +215,7 @@ class Archiver {
       if (!is_possible_source(status, *state_.record)) continue;
       target_epoch_id_ = state_.record->get_epoch_id();
       target_scn_ = std::max(target_scn_, status.get_durable_vector().get_maximum());
+      target_statuses_.emplace_back(site, status);
       target_time_ = get_newest_redo_time(state_);
     }
   }
@@ -383,7 +386,7 @@ class Archiver {
     store_claims();
   }
 
-  // The redo shows an outdated page only at its next change. A later increment compares the SCNs of all
+  // No checked site may have been reachable during the copy. A later increment compares the SCNs of all
   // pages.
   void reject_unchecked_pages(const StorageStatus& source) {
     if (!base_damage_.empty() || !get_series().is_restorable(get_base()) ||
@@ -471,7 +474,20 @@ class Archiver {
     // The catalog must not list it as restorable before the files that it shares are verified.
     if (file_checker_.has_unchecked_files(list_required_files(get_series(), get_base())))
       get_base().is_copied = false;
+    if (get_base().is_copied && unchecked_pages_id_ != 0) compare_unchecked_pages();
     return state;
+  }
+
+  // The redo shows an outdated page only at its next change, which may never come.
+  void compare_unchecked_pages() {
+    const std::optional<std::string> mismatch = replace_outdated_pages(cluster_, state_, directory_);
+    if (!mismatch) return;
+    directory_.discard_changes();
+    remove_newest_base();
+    commit_structure();
+    needs_base_ = true;
+    unrepaired_mismatch_ = *mismatch;
+    throw SiteError(ErrorCode::kCorruption, "{}", *mismatch);
   }
 
   void record_base_limits(const SiteStatus& source) {
@@ -542,7 +558,8 @@ class Archiver {
   }
 
   // A site may hold frames that a lossless failover drops. It writes pages, and a standby publishes commit
-  // points, only up to a protected SCN. `state_` is newer than `appliers`, so it proves their epoch.
+  // points, only up to a protected SCN, which the primary's applier knows too. `state_` is newer than
+  // `appliers`, so it proves their epoch.
   void advance_last_scn(const ClusterRecord& record, const ApplierStatuses& appliers) {
     Series& series = get_series();
     const std::vector<StreamPosition> tails = series.get_tails();
@@ -561,10 +578,18 @@ class Archiver {
       if (status.is_open_primary_of(record) && !status.get_configuration().requires_standby())
         add_protected_point(status.get_watermark(), get_oldest_time(status.get_tails()));
       const auto applier = appliers.find(site);
-      if (applier != appliers.end() &&
-          applier->second.progress.applier_token == status.storage.view.applier.token)
-        add_protected_point(applier->second.progress.published_scn, applier->second.progress.published_time);
+      if (applier == appliers.end()) continue;
+      const ApplyProgress& progress = applier->second.progress;
+      if (progress.applier_token != status.storage.view.applier.token) continue;
+      if (status.get_role() == SiteRole::kStandby)
+        add_protected_point(progress.published_scn, progress.published_time);
+      if (status.is_open_primary_of(record) && applier->second.epoch == record.configuration.epoch)
+        add_protected_point(applier->second.protected_scn, {});
     }
+    // Without instances, only the storage services show what is protected.
+    if (const ProtectionBoundary boundary = compute_protection_boundary(source_site_, state_.statuses);
+        !boundary.limit && appliers.empty())
+      add_protected_point(boundary.protected_vector.get_minimum(tails.size()), {});
   }
 
   [[nodiscard]] bool is_verifying_for_expiry() const { return expirer_ && expirer_->is_verifying(); }
@@ -661,6 +686,14 @@ class Archiver {
                     get_base().get_first_scn());
   }
 
+  bool may_lack_commits() {
+    const Scn last_scn = get_series().last_scn;
+    return std::ranges::any_of(target_statuses_, [&](const auto& entry) {
+      return may_have_later_commits(config_, entry.first, entry.second, last_scn,
+                                    cluster_.get_table_checks().reader_name);
+    });
+  }
+
   std::string finish_run() {
     if (!catalog_.is_followed) {
       const ReleaseHold request{make_backup_hold_owner(claim_id_)};
@@ -672,7 +705,7 @@ class Archiver {
     wait_for_claims();
     if (!base_damage_.empty())
       throw BackupError(ErrorCode::kCorruption, "{}; repeat the command with --full", base_damage_);
-    if (target_epoch_id_ == 0 || get_series().last_scn < target_scn_) {
+    if (target_epoch_id_ == 0 || may_lack_commits()) {
       throw BackupError(ErrorCode::kUnavailable,
                         "acknowledged commits may be missing, because no reachable site {}; {}",
                         target_epoch_id_ == 0 ? "is known to hold them all"
@@ -716,6 +749,7 @@ class Archiver {
   uint64_t target_epoch_id_ = 0;
   uint64_t leased_epoch_id_ = 0;  // Its primary has held the write lease since the command began.
   Scn target_scn_;
+  std::vector<std::pair<std::string, SiteStatus>> target_statuses_;  // Of the sites that have set it.
   WallTime target_time_{};
   TimePoint progress_time_ = Clock::now();
   // The first failure since the base backup last advanced. Repeated reads do not postpone the timeout.

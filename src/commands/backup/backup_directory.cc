@@ -157,7 +157,10 @@ FileReference BackupDirectory::write_block(uint64_t number, const BlockHeader& h
     number = ++catalog_.last_file_number;
     writers_.try_emplace(number, store_->create_file(number), catalog_.backup_id, number, cipher_);
   }
-  return writers_.at(number).append_block(header, payload);
+  // The previous release can read the catalog, but must not restore what was written after the finalization.
+  const ClusterVersion version = get_active_version();
+  return writers_.at(number).append_block(header, payload,
+                                          version > cluster_version_ ? version : kFirstClusterVersion);
 }
 
 void BackupDirectory::commit_changes() {

@@ -1,5 +1,8 @@
 #include "commands/backup/base_repair.h"
 
+#include <absl/functional/function_ref.h>
+#include <spdlog/spdlog.h>
+
 #include "commands/backup/source_selection.h"
 #include "common/protocol/stream_positions.h"
 
@@ -25,6 +28,29 @@ void read_matching_pages(ClusterConnection& cluster, const std::string& site, Da
     const Scn scn = load_unaligned<PageHeader>(image.data()).scn;
     const PageMismatch& page = mismatch.pages.at(page_id);
     if (scn == page.expected_page_scn || scn >= page.record_scn) pages.try_emplace(page_id, image);
+  }
+}
+
+// Only their recorded SCNs are read.
+void visit_page_scns(ClusterConnection& cluster, const std::string& site, PageId page_limit,
+                     absl::FunctionRef<void(PageId, Scn)> visit_page) {
+  constexpr uint64_t kBatchPageCount = 1024;
+  for (PageId start; start < page_limit; start.value += kMaxListedPageCount) {
+    const ListStoredPages listing{{start, {start.value + kMaxListedPageCount}}};
+    const PageRanges stored = get_value<SiteError>(cluster.start_storage_request(site, listing).get());
+    for (PageRange range : stored.ranges) {
+      while (range.start < range.end) {
+        ReadPages request{.omits_unused_pages = true, .unchanged_scn = kMaxScn, .trusts_page_scns = true};
+        for (; range.start < range.end && request.page_ids.size() < kBatchPageCount; ++range.start.value)
+          request.page_ids.push_back(range.start);
+        const PageImages images = get_value<SiteError>(cluster.start_storage_request(site, request).get());
+        size_t index = 0;
+        for (const PageRange& pages : images.unchanged_pages) {
+          for (PageId page_id = pages.start; page_id < pages.end; ++page_id.value)
+            visit_page(page_id, images.unchanged_scns.at(index++));
+        }
+      }
+    }
   }
 }
 
@@ -59,6 +85,43 @@ std::optional<BaseBackup> repair_base(ClusterConnection& cluster, const ClusterS
   base.next_page_id = base.page_limit = header.get_page_end();
   directory.append_block(base.page_layers.emplace_back(), header, payload).end = base.page_limit;
   return base;
+}
+
+std::optional<std::string> replace_outdated_pages(ClusterConnection& cluster, const ClusterState& state,
+                                                  BackupDirectory& directory) {
+  const SiteStatuses::value_type* checked = nullptr;
+  Scn deletion_scn;
+  for (const auto& entry : state.statuses) {
+    const StorageStatus& storage = entry.second.storage;
+    if (!is_possible_source(entry.second, *state.record)) continue;
+    deletion_scn = std::max(deletion_scn, storage.page_deletion_scn);
+    if (storage.unchecked_pages_id == 0 &&
+        (checked == nullptr || storage.checkpoint.scn > checked->second.storage.checkpoint.scn))
+      checked = &entry;
+  }
+  if (checked == nullptr) return std::nullopt;
+  const auto& [site, status] = *checked;
+  std::vector<BaseBackup>& bases = directory.get_catalog().series.back().bases;
+  // The archived redo has the later changes, and the comparison with it covers their pages.
+  const Scn checkpoint_scn = bases.back().checkpoint.scn;
+  const bool may_have_deleted_pages = status.storage.page_deletion_scn < deletion_scn;
+  BaseMismatch mismatch{bases.size() - 1};
+  PageReader pages(directory, bases.back());
+  visit_page_scns(cluster, site, status.storage.page_limit, [&](PageId page_id, Scn scn) {
+    if (scn > checkpoint_scn || mismatch.pages.size() > kMaxRepairedPageCount) return;
+    const Scn base_scn = pages.read_page_scn(page_id);
+    if (base_scn < scn && (base_scn != Scn{} || !may_have_deleted_pages))
+      mismatch.pages[page_id] = {base_scn, scn, scn};
+  });
+  if (mismatch.pages.empty()) return std::nullopt;
+  std::string description = fmt::format(
+      "the base backup has older pages than site {}: first_page_id={} page_count={}; run `redoguard verify`",
+      site, mismatch.pages.begin()->first, mismatch.pages.size());
+  spdlog::error("{}", description);
+  std::optional<BaseBackup> repaired_base = repair_base(cluster, state, directory, mismatch);
+  if (!repaired_base) return description;
+  bases.back() = std::move(*repaired_base);
+  return std::nullopt;
 }
 
 }  // namespace redoguard::backup

@@ -1,6 +1,7 @@
 #pragma once
 
-// Replaces a base backup of the open series that does not match the archived redo.
+// Replaces a base backup of the open series that does not match the archived redo, or the pages of another
+// site.
 
 #include "commands/backup/cluster_connection.h"
 #include "commands/backup/page_scn_checker.h"
@@ -12,5 +13,12 @@ namespace redoguard::backup {
 // of `state` meanwhile.
 [[nodiscard]] std::optional<BaseBackup> repair_base(ClusterConnection& cluster, const ClusterState& state,
                                                     BackupDirectory& directory, const BaseMismatch& mismatch);
+
+// Gives the newest base backup, whose pages are committed, the later version of each page that a site with
+// checked page SCNs has from before its checkpoint. Returns a description of the outdated pages if they are
+// too many or unreadable, and otherwise nothing. Throws SiteError.
+[[nodiscard]] std::optional<std::string> replace_outdated_pages(ClusterConnection& cluster,
+                                                                const ClusterState& state,
+                                                                BackupDirectory& directory);
 
 }  // namespace redoguard::backup

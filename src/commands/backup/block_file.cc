@@ -19,13 +19,22 @@ static_assert(sizeof(BlockPrefix) == 24);
 
 // It covers `position`, so that a block of another file or backup is invalid.
 uint32_t compute_block_checksum(uint64_t backup_id, const FileReference& position, const BlockPrefix& prefix,
-                                ByteSpan header) {
+                                ByteSpan header, ClusterVersion version) {
   uint32_t checksum = 0;
   for (const ByteSpan part : {get_object_bytes(backup_id), get_object_bytes(position),
                               get_object_bytes(prefix).substr(sizeof(prefix.checksum)), header}) {
     checksum = compute_crc32c(part, checksum);
   }
-  return checksum;
+  return version == kFirstClusterVersion ? checksum : compute_crc32c(get_object_bytes(version), checksum);
+}
+
+bool has_valid_checksum(uint64_t backup_id, const FileReference& position, const BlockPrefix& prefix,
+                        ByteSpan header) {
+  for (ClusterVersion version = kFirstClusterVersion; version <= get_process_versions().get_range().newest;
+       ++version) {
+    if (prefix.checksum == compute_block_checksum(backup_id, position, prefix, header, version)) return true;
+  }
+  return false;
 }
 
 Bytes make_header_context(uint64_t backup_id, const FileReference& position, uint64_t payload_size) {
@@ -56,7 +65,7 @@ BlockWriter::BlockWriter(std::unique_ptr<OutputFile> file, uint64_t backup_id, u
                          std::shared_ptr<const Cipher> cipher)
     : file_(std::move(file)), cipher_(std::move(cipher)), backup_id_(backup_id), reference_{number} {}
 
-FileReference BlockWriter::append_block(BlockHeader header, ByteSpan payload) {
+FileReference BlockWriter::append_block(BlockHeader header, ByteSpan payload, ClusterVersion version) {
   for (size_t index = 0; index < header.page_ids.size(); ++index)
     header.page_scns.push_back(load_unaligned<PageHeader>(payload.data() + index * kPageSize).scn);
   Bytes bytes = encode_value(header);
@@ -72,7 +81,7 @@ FileReference BlockWriter::append_block(BlockHeader header, ByteSpan payload) {
   if (cipher_)
     bytes = cipher_->encrypt_message(bytes, make_header_context(backup_id_, reference_, payload.size()));
   BlockPrefix prefix{0, compute_crc32c(payload), bytes.size(), payload.size()};
-  prefix.checksum = compute_block_checksum(backup_id_, reference_, prefix, bytes);
+  prefix.checksum = compute_block_checksum(backup_id_, reference_, prefix, bytes, version);
   bytes.insert(0, get_object_bytes(prefix));
   file_->append_bytes(bytes);
   file_->append_bytes(payload);
@@ -117,8 +126,7 @@ void BlockReader::read_headers(uint64_t backup_id, uint64_t offset) {
     const auto prefix = load_unaligned<BlockPrefix>(file_->read_range(offset, sizeof(BlockPrefix)).data());
     if (prefix.header_size > reference_.size - offset) throw_damage(offset);
     const SharedBytes header = file_->read_range(offset + sizeof(prefix), prefix.header_size);
-    if (prefix.checksum !=
-        compute_block_checksum(backup_id, {reference_.number, offset}, prefix, header.get_span()))
+    if (!has_valid_checksum(backup_id, {reference_.number, offset}, prefix, header.get_span()))
       throw_damage(offset);
     const std::optional<Bytes> plaintext =
         cipher_ ? cipher_->decrypt_message(

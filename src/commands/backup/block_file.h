@@ -23,8 +23,9 @@ class BlockWriter {
   BlockWriter(std::unique_ptr<OutputFile> file, uint64_t backup_id, uint64_t number,
               std::shared_ptr<const Cipher> cipher);
 
-  // Returns the reference that includes the block. It is durable after sync_blocks.
-  FileReference append_block(BlockHeader header, ByteSpan payload);
+  // Returns the reference that includes the block. It is durable after sync_blocks. A release that does not
+  // support `version` takes the block for damaged.
+  FileReference append_block(BlockHeader header, ByteSpan payload, ClusterVersion version);
   void sync_blocks();
   [[nodiscard]] bool is_full() const;
 

@@ -2,13 +2,11 @@
 
 namespace redoguard::backup {
 
-ApplierStatuses fetch_standby_appliers(ClusterConnection& cluster, const ClusterState& state) {
+ApplierStatuses fetch_appliers(ClusterConnection& cluster, const ClusterState& state) {
   std::map<std::string, std::future<Result<ApplierStatus>>> responses;
   for (const auto& [site, status] : state.statuses) {
     const InstanceId instance = status.storage.view.applier.instance;
-    if (status.get_role() != SiteRole::kStandby || !status.is_in_epoch_of(*state.record) ||
-        instance == InstanceId{})
-      continue;
+    if (!status.is_in_epoch_of(*state.record) || instance == InstanceId{}) continue;
     responses[site] = cluster.start_request({site, instance, Service::kApplier}, GetApplierStatus{},
                                             cluster.get_settings().status_timeout);
   }

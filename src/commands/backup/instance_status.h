@@ -8,8 +8,8 @@ namespace redoguard::backup {
 
 using ApplierStatuses = std::map<std::string, ApplierStatus>;  // By site.
 
-// Of the standbys in the current epoch that answer.
-[[nodiscard]] ApplierStatuses fetch_standby_appliers(ClusterConnection& cluster, const ClusterState& state);
+// Of the sites in the current epoch that answer.
+[[nodiscard]] ApplierStatuses fetch_appliers(ClusterConnection& cluster, const ClusterState& state);
 // Whether an instance of the primary site answers that it holds the write lease.
 [[nodiscard]] bool has_write_lease(ClusterConnection& cluster, const ClusterState& state);
 

@@ -60,9 +60,10 @@ std::vector<SiteStorageStatus> fetch_storage_statuses(BlockingClient& client,
   return statuses;
 }
 
-Result<RedoSource> open_site_redo(BlockingClient& client, const std::string& site, HoldScope scope) {
+Result<RedoSource> open_site_redo(BlockingClient& client, const std::string& site, HoldScope scope,
+                                  std::string_view reader_name) {
   const auto hold = std::make_shared<BlockingHold>(client, site);
-  Result<StorageStatus> status = hold->acquire_hold("redo-reader", scope, kToolRequestTimeout);
+  Result<StorageStatus> status = hold->acquire_hold(reader_name, scope, kToolRequestTimeout);
   if (!status) return tl::unexpected(status.error());
   if (status->view.record.configuration.stream_count == 0)
     return make_error(ErrorCode::kUnavailable, "site={} holds no database", site);

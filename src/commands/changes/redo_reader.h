@@ -33,7 +33,8 @@ struct RedoSource {
 // The site retains what `scope` selects in `status` while the result or a copy of it exists. If it gives up
 // that hold, reads of the lost data fail with kSnapshotTooOld. `client` must outlive the result.
 [[nodiscard]] Result<RedoSource> open_site_redo(BlockingClient& client, const std::string& site,
-                                                HoldScope scope = HoldScope::kRetainedRedo);
+                                                HoldScope scope = HoldScope::kRetainedRedo,
+                                                std::string_view reader_name = "redo-reader");
 
 // Repeats `read_values` while it fails with kUnavailable, because the site with an intact copy may be
 // starting. The first failure sets `deadline`, so all reads that share it wait a few seconds in total.

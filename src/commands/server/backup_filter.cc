@@ -4,6 +4,7 @@
 #include "commands/admin/relayed_store.h"
 #include "common/protocol/applier_messages.h"
 #include "common/protocol/checkpoint_messages.h"
+#include "common/protocol/hold_client.h"
 #include "common/protocol/snapshot_hold_messages.h"
 
 namespace redoguard {
@@ -19,9 +20,10 @@ bool is_source_read(const Message& message) {
   return has_type<Requests..., SourceRead<Requests>...>(message);
 }
 
-// A backup checks values and unused pages under these holds. Storing another owner's hold would replace it.
+// A backup checks values and unused pages under these holds, the second one only in earlier releases.
+// Storing another owner's hold would replace it.
 bool is_backup_reader(const std::string& owner) {
-  return owner.starts_with("verify/") || owner.starts_with("rejoin/");
+  return owner.starts_with(fmt::format("{}/", kBackupReaderName)) || owner.starts_with("rejoin/");
 }
 
 }  // namespace

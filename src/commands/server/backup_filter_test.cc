@@ -5,6 +5,7 @@
 #include "cluster/control/messages.h"
 #include "commands/admin/process_control.h"
 #include "common/protocol/checkpoint_messages.h"
+#include "common/protocol/hold_client.h"
 #include "platform/io/test_cluster.h"
 
 namespace redoguard {
@@ -44,6 +45,11 @@ TEST(BackupFilterTest, ProtectsTheHoldsOfSeedsAndExports) {
   }
   EXPECT_TRUE(is_permitted(StoreHold{{"verify/0000000000000007"}}));
   EXPECT_FALSE(is_permitted(ReleaseHold{"verify/0000000000000007"}));
+}
+
+TEST(BackupFilterTest, ProtectsTheHoldsOfVerifyAndRejoin) {
+  for (const std::string_view name : {kVerificationReaderName, kRewindReaderName})
+    EXPECT_FALSE(is_permitted(StoreHold{{fmt::format("{}/0000000000000007", name)}})) << name;
 }
 
 TEST(BackupFilterTest, ServerAppliesTheFilterOnlyToTheBackupCredentials) {

@@ -170,7 +170,8 @@ class PageVerifier {
 
   Result<> verify_tables() {
     const std::vector<std::string> sites = list_site_names();
-    Result<> result = verify_values(client_, {sites, timeout_, min_scn_, true, progress_file_}, output_);
+    Result<> result =
+        verify_values(client_, {sites, timeout_, min_scn_, true, progress_file_}, output_).map([](Scn) {});
     for (const std::string& site : sites) {
       if (result) result = verify_recovery_redo(client_, site, timeout_);
     }

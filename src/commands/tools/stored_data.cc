@@ -45,7 +45,8 @@ Result<std::vector<size_t>> mark_damaged_pages(BlockingClient& client, const std
 
 Result<> verify_recovery_redo(BlockingClient& client, const std::string& site, Duration timeout) {
   BlockingHold hold(client, site);
-  const Result<StorageStatus> status = hold.acquire_hold("verify", HoldScope::kCheckpoint, timeout);
+  const Result<StorageStatus> status =
+      hold.acquire_hold(kVerificationReaderName, HoldScope::kCheckpoint, timeout);
   if (!status) return tl::unexpected(status.error());
   for (StreamIndex stream = 0; stream < status->streams.size(); ++stream) {
     for (RedoOffset offset = status->checkpoint.starts[stream].offset;

@@ -33,6 +33,8 @@ class ValueVerifier {
         timeout_(verification.timeout),
         min_scn_(verification.min_scn),
         ranges_(verification.ranges),
+        reader_name_(verification.reader_name),
+        recover_snapshot_(verification.recover_snapshot),
         output_(output),
         progress_file_(verification.progress_file),
         progress_(progress_file_.get_progress()) {
@@ -96,6 +98,8 @@ class ValueVerifier {
                       absl::StrJoin(mismatched_indexes_, ", "));
   }
 
+  [[nodiscard]] Scn get_max_scn() const { return max_scn_; }
+
  private:
   // Whether `size` bytes from `position` overlap `ranges_`, or that is empty.
   [[nodiscard]] bool is_selected(const ValuePosition& position, uint64_t size) const {
@@ -144,6 +148,10 @@ class ValueVerifier {
     if (error.get_code() != ErrorCode::kSnapshotTooOld) throw;
     output_ << fmt::format("skipping the indexes of table {}: {}\n", table_name, error.what());
     skipped_tables_.push_back(table_name);
+  } catch (const sql::SqlError& error) {
+    // It names an index with a pattern whose result has changed.
+    if (error.code != sql::sqlstate::kFeatureNotSupported) throw;
+    mismatched_indexes_.push_back(fmt::format("one of table {} ({})", table_name, error.what()));
   }
 
   StorageStatus get_storage_status(const std::string& site) {
@@ -156,10 +164,15 @@ class ValueVerifier {
     for (const std::string& site : sites_) {
       BlockingHold& hold = value_holds_.try_emplace(site, client_, site).first->second;
       SiteView view =
-          get_value_or_throw(hold.acquire_hold("verify", HoldScope::kCheckpointValues, timeout_)).view;
+          get_value_or_throw(hold.acquire_hold(reader_name_, HoldScope::kCheckpointValues, timeout_)).view;
       const Address applier{site, view.applier.instance, Service::kApplier};
-      const Scn scn = get_value_or_throw(client_.send_request(applier, GetApplierStatus{}, timeout_))
-                          .progress.published_scn;
+      RecoveredSnapshot recovered;
+      if (applier.instance == InstanceId{} && recover_snapshot_) recovered = recover_snapshot_();
+      recovered_pages_ = std::move(recovered.fetch_pages);
+      const Scn scn = recovered_pages_
+                          ? recovered.scn
+                          : get_value_or_throw(client_.send_request(applier, GetApplierStatus{}, timeout_))
+                                .progress.published_scn;
       if (scn == Scn{} || scn < min_scn_)
         throw TreeError(ErrorCode::kUnavailable, fmt::format("site {} has no current commit point", site));
       if (oldest_scn && scn >= *oldest_scn) continue;
@@ -168,6 +181,7 @@ class ValueVerifier {
       view_ = std::move(view);
     }
     scn_ = oldest_scn;
+    max_scn_ = std::max(max_scn_, *scn_);
     are_records_current_ = false;
     counters_.reset();
   }
@@ -182,8 +196,11 @@ class ValueVerifier {
         std::optional<SnapshotHold> snapshot_hold;
         if (is_new_scn) {
           select_snapshot();
-          snapshot_hold.emplace(client_, std::vector{applier_}, *scn_, timeout_);
+          if (!recovered_pages_) snapshot_hold.emplace(client_, std::vector{applier_}, *scn_, timeout_);
         }
+        if (recovered_pages_)
+          return attempt(
+              SnapshotPageAccess(recovered_pages_, view_.record.configuration.stream_count, 0).get_context());
         SnapshotPageAccess snapshot = open_applier_snapshot(
             view_, *scn_,
             [this](const GetPagesAsOf& request) { return client_.send_request(applier_, request, timeout_); },
@@ -320,12 +337,16 @@ class ValueVerifier {
   const Duration timeout_;
   const Scn min_scn_;
   const std::vector<StreamRange>& ranges_;
+  const std::string_view reader_name_;
+  const std::function<RecoveredSnapshot()>& recover_snapshot_;
   std::ostream& output_;
   ProgressFile& progress_file_;
   VerificationProgress& progress_;
   std::vector<SegmentVerifier> segment_verifiers_;   // By site.
   std::map<std::string, BlockingHold> value_holds_;  // By site.
   std::optional<Scn> scn_;
+  Scn max_scn_;
+  PageFetcher recovered_pages_;                // Of `scn_`, if no applier serves it.
   bool are_records_current_ = false;           // The tables were listed on the selected snapshot.
   std::optional<CounterComparison> counters_;  // Of `scn_`.
   Address applier_;
@@ -341,8 +362,9 @@ class ValueVerifier {
 
 }  // namespace
 
-Result<> verify_values(BlockingClient& client, ValueVerification verification, std::ostream& output) try {
-  return ValueVerifier(client, verification, output).verify_tables(verification.is_complete);
+Result<Scn> verify_values(BlockingClient& client, ValueVerification verification, std::ostream& output) try {
+  ValueVerifier verifier(client, verification, output);
+  return verifier.verify_tables(verification.is_complete).map([&] { return verifier.get_max_scn(); });
 } catch (const TreeError& error) {
   return make_error(error.get_code(), "cannot check the values: {}", error.what());
 } catch (const sql::SqlError& error) {

@@ -6,6 +6,10 @@
 namespace redoguard {
 
 inline constexpr Duration kReaderHoldLifetime = 60s;
+// The backup credentials can replace the holds with kBackupReaderName, so no other command uses it.
+inline constexpr std::string_view kBackupReaderName = "verify";
+inline constexpr std::string_view kVerificationReaderName = "verification";
+inline constexpr std::string_view kRewindReaderName = "rewind";
 
 // A reader's RetentionHold on one site. The client renews it, and stores it again after a lost connection.
 // Destroying the client releases it. Used on one loop.

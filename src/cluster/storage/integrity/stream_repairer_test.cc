@@ -133,6 +133,43 @@ TEST_F(CorruptionRepairTest, RepairsAndRefusesFramesOfADroppedHistory) {
   EXPECT_EQ(site.get_status().repair_count, 1);
 }
 
+// Both forks began epoch 2 at the same cut, and the dropped one has lower, equal or higher SCNs.
+class DroppedForkTest : public CorruptionRepairTest, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(DroppedForkTest, RepairsFramesWithTheNumberOfTheCurrentEpoch) {
+  const EpochCut cut{{1}, {tails[0], tails[1]}};
+  Bytes dropped_frames;
+  StreamPosition dropped_end = tails[0];
+  dropped_end.scn = {GetParam() * kEpochScnGap};
+  for (int count = 0; count < 3; ++count) append_test_frame(dropped_frames, 0, dropped_end, 100, {2});
+  for (TestStandby* standby : {static_cast<TestStandby*>(this), &peer}) {
+    SiteRecord record = standby->site.get_status().view.record;
+    record.configuration.epoch = {2};
+    record.configuration.cuts = {cut};
+    record.configuration.version = 10 * kEpochScnGap;
+    ASSERT_TRUE(standby->site.send_request(UpdateSiteRecord{record}));
+    standby->restart_and_open();
+    Bytes frame;
+    standby->tails[0].scn = {record.configuration.get_start_scn().value + 100};
+    append_test_frame(frame, 0, standby->tails[0], 14000, {2});
+    ASSERT_TRUE(standby->send_frames(frame));
+    standby->expected_frames += frame;
+  }
+  site.scheduler.run_for(200ms);
+  write_bytes(kFirstContainer, cut.ends[0].offset.value, dropped_frames);
+  const VerifySegments request{{0, cut.ends[0].offset, dropped_end.offset}};
+  const std::vector<IntactFrames> frames = site.send_request(request).value().frames;
+  if (GetParam() == 10) {
+    ASSERT_FALSE(frames.empty()) << "the known issue is fixed";
+    GTEST_SKIP() << "expected failure: frames of a fork with the same start SCN count as intact";
+  }
+  EXPECT_THAT(frames, testing::IsEmpty());
+  EXPECT_TRUE(site.read_stream(0) == expected_frames);
+  EXPECT_EQ(site.get_status().repair_count, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(StartScns, DroppedForkTest, testing::Values(2, 10, 20));
+
 // Site a has lost the writes of both slot tables that assigned free slots to the last 12 values.
 class LostSlotTableWriteTest : public CorruptionRepairTest {
  protected:

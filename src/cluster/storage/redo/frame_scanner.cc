@@ -60,11 +60,13 @@ Task<ValidFrames> FrameScanner::read_valid_frames(RedoOffset offset, RedoOffset 
 
 // They are valid in themselves if the disk has lost a truncation and the writes after it.
 ValidFrames FrameScanner::remove_dropped_frames(const ValidFrames& valid) const {
+  const StreamPosition tail = context_.get_tail(stream_);
   StreamPosition end;
   for (ByteSpan rest = valid.frames.get_span(); !rest.empty();) {
     const size_t kept_size = valid.frames.size() - rest.size();
     const FrameHeader header = take_frame(rest, layout_).header;
-    if (context_.is_frame_dropped(header)) return {valid.frames.get_slice(0, kept_size), end};
+    if (context_.is_frame_dropped(header, header.offset < tail.offset ? tail.scn : kMaxScn))
+      return {valid.frames.get_slice(0, kept_size), end};
     end = header.get_end_position();
   }
   return valid;

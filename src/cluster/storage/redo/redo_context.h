@@ -16,13 +16,17 @@ struct RedoContext {
   const SiteView& view;
   std::function<void()> on_acceptance;                   // A stream has frames to write.
   std::function<void(bool has_records)> on_tail_change;  // A stream has more durable frames.
-  bool are_appends_suspended = false;                    // The role or epoch is changing.
+  std::function<StreamPosition(StreamIndex)> get_tail;
+  bool are_appends_suspended = false;  // The role or epoch is changing.
 
   // Whether the frame is of a history that a cut has dropped. A closed or empty site may hold such frames,
   // because it gets the cuts before it is truncated.
-  [[nodiscard]] bool is_frame_dropped(const FrameHeader& header) const {
+  [[nodiscard]] bool is_frame_dropped(const FrameHeader& header, Scn max_scn = kMaxScn) const {
     const IntactFrames frame{{header.stream, header.offset, header.get_end_position().offset}, header.epoch};
-    return view.record.role >= SiteRole::kStandby && !is_kept_by_cuts(frame, view.record.configuration.cuts);
+    const ClusterConfiguration& configuration = view.record.configuration;
+    return view.record.role >= SiteRole::kStandby &&
+           (!is_kept_by_cuts(frame, configuration.cuts) ||
+            EpochScnRange(configuration, max_scn).excludes_frame(header));
   }
 
   // Evaluates `function`, which verifies `size` bytes. A large range would delay appends and lease renewals,

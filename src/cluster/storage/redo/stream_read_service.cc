@@ -181,7 +181,9 @@ Task<Result<VerifiedSegments>> StreamReadService::execute_request(VerifySegments
     co_return make_error(ErrorCode::kInvalidArgument, "unaligned or oversized range: start={} end={}",
                          range.start, range.end);
   }
-  const RedoOffset tail = store_.get_stream(range.stream).get_tail().offset;
+  const StreamPosition tail_position = store_.get_stream(range.stream).get_tail();
+  const RedoOffset tail = tail_position.offset;
+  const EpochScnRange scn_range(context_.view.record.configuration, tail_position.scn);
   const RedoOffset limit = std::min(tail, RedoOffset{range.end.value + kMaxSegmentVerificationSize});
   ReadThrottle& throttle = context_.disk.get_read_throttle();
   const auto checker = std::make_shared<SegmentChecker>();
@@ -198,9 +200,11 @@ Task<Result<VerifiedSegments>> StreamReadService::execute_request(VerifySegments
     co_await admission;
     const SharedBytes bytes = co_await context_.segments.read_range(part.stream, part.start, size);
     throttle.finish_read(size);
-    const Future<bool> check = call_on_loop(context_.loop, page_disk_.get_loop(), [checker, part, bytes] {
-      return checker->check_bytes({part.stream, part.start}, bytes.get_span());
-    });
+    const Future<bool> check =
+        call_on_loop(context_.loop, page_disk_.get_loop(), [checker, part, bytes, scn_range] {
+          return !scn_range.excludes_any_frame({part.stream, part.start}, bytes.get_span()) &&
+                 checker->check_bytes({part.stream, part.start}, bytes.get_span());
+        });
     co_await check;
   }
   co_return VerifiedSegments{std::min(range.end, tail), checker->get_intact_frames()};
