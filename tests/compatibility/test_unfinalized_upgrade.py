@@ -105,7 +105,7 @@ def has_previous_checksum(file):
     content = file.read_bytes()
     checksum, _, header_size = struct.unpack_from("<IIQ", content)
     position = struct.pack("<QQ", int(file.name.removeprefix("blocks-")), 0)
-    return checksum == compute_crc32c(backup_id + position + content[4 : 24 + header_size])
+    return checksum == compute_crc32c(backup_id + position + content[4:][: 20 + header_size])
 
 
 def test_previous_release_reads_no_block_from_after_the_finalization(output_directory):

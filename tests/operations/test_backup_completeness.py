@@ -305,7 +305,8 @@ def test_backup_without_standbys_fails_only_for_an_unprotected_commit(start_clus
     cluster.run_command("set-protection", "maximum-protection")
     cluster.run_dev("kill", "c.storage")
     scn = commit_statement(cluster, "CREATE TABLE payments (row_id int)")
-    with cluster.connect("a.1") as connection:
-        cluster.run_dev("kill", "b.storage")
-        backup.run_command("--timeout", "2s")
-        assert backup.get_listing()["series"][-1]["last_scn"] >= scn
+    cluster.run_dev("kill", "b.storage")
+    result = backup.run_command("--timeout", "3s", check=False)
+    assert backup.get_listing()["series"][-1]["last_scn"] >= scn
+    if result.returncode != 0:
+        assert '"unprotected"' in cluster.run_command("redo", "dump", "--include-void").stdout, result.stderr

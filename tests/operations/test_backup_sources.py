@@ -78,8 +78,8 @@ def test_backup_does_not_take_equal_damage_on_two_sites_for_a_value(start_cluste
             file.write(b"\xff" * redo_file.read_bytes().index(VALUE_MARKER))
     for site in stopped_sites:
         cluster.run_dev("stop", f"{site}.1")
-    # Without instances the redo does not advance, so the command waits for this long at its end. It then fails
-    # if the stop has left a commit of the collector unprotected.
+    # Without instances the redo does not advance, so the command waits for this long at its end. It then
+    # fails if the stop has left a commit of the collector unprotected.
     result = backup.run_command(*(["--timeout", "4s"] if stopped_sites else []), check=not stopped_sites)
     assert result.returncode == 0 or "commits may be missing" in result.stderr
     assert query_newest_state(backup, "SELECT content FROM documents") == [(LARGE_VALUE,)]

@@ -174,7 +174,8 @@ def test_reload_and_stop(deployment):
     text = deployment.config_file.read_text().replace("/a.storage", "/a.moved")
     deployment.config_file.write_text('export_key_file = "export.key"\n' + text)
     pending_settings = "data_directory, export_key_file, max_connections"
-    assert f"a.storage: reloaded; needs a restart for {pending_settings}\n" in deployment.run_command("reload")
+    output = deployment.run_command("reload")
+    assert f"a.storage: reloaded; needs a restart for {pending_settings}\n" in output
     deployment.config_file.write_text("unknown = ")
     deployment.processes["a.1"].send_signal(signal.SIGHUP)
     wait_until(lambda: "keeping the previous credentials" in deployment.read_log("a.1"), "a refused reload")
