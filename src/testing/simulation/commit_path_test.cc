@@ -56,11 +56,11 @@ class ConflictingPayments {
     return first_index;
   }
 
-  void submit_payment(const Host& host) {
+  void submit_payment(const Host& host, uint32_t message_size = 3000) {
     Program program = scenario_.workload.draw_payment(0);
     program.payment.source = 0;
     program.payment.destination = 1;
-    program.message_size = 3000;
+    program.message_size = message_size;
     scenario_.workload.submit_program(host, program, [](const CommitAttempt&) {});
   }
 
@@ -292,7 +292,8 @@ TEST(CommitPathTest, PaymentOfADeadOriginDoesNotRunAfterItsForwardedRepetition) 
         scenario.run_for(100ms);
         Network& network = scenario.environment.get_network();
         network.get_link(kOrigin, kExecutor).extra_delay = 60ms;
-        payments.submit_payment(kOrigin);
+        // Without values, the repetition does not wait for the delayed link from storage.
+        payments.submit_payment(kOrigin, 100);
         const Program program = scenario.history.attempts.back().program;
         scenario.run_for(100ms);
         for (const Host& host : {kExecutor, kOtherOrigin}) network.get_link({"a"}, host).extra_delay = 80ms;
