@@ -15,14 +15,17 @@ void PeerGroup::process_state(const PeerState& state) {
   const bool is_first_state = peer.state.header.membership_id != state.header.membership_id;
   peer.is_state_due = peer.is_state_due || is_first_state || state.announced_scn > peer.sent_clock ||
                       state.probe_number > peer.state.probe_number;
+  if (state.adopted_probe_number != peer.state.adopted_probe_number) peer.previous_adoption = peer.state;
   peer.state = state;
 }
 
 void PeerGroup::request_answers(uint64_t probe_number) {
+  last_executor_.reset();
   if (probe_number > own_state_.probe_number) own_state_.probe_number = last_probe_number_;
 }
 
 void PeerGroup::delegate_probe(uint64_t probe_number, InstanceId executor) {
+  last_executor_ = executor;
   Peer& peer = peers_[get_own_stream(executor)];
   if (probe_number <= std::max(peer.delegated_probe_number, own_state_.probe_number)) return;
   peer.delegated_probe_number = last_probe_number_;
@@ -57,6 +60,7 @@ void PeerGroup::send_state(InstanceId instance) {
   peer.sent_probe_number = own_state_.probe_number;
   peer.is_state_due = false;
   own_state_.answered_probe_number = peer.state.probe_number;
+  if (instance == last_executor_) peer.delegated_probe_number = last_probe_number_;
   own_state_.delegated_probe_number = peer.delegated_probe_number;
   own_state_.adopted_probe_number = peer.adopted_probe_number;
   links_.send_message(instance, own_state_);
@@ -118,8 +122,11 @@ uint64_t PeerGroup::get_answered_probe_number() const {
 }
 
 std::optional<uint64_t> PeerGroup::find_executor_probe(uint64_t probe_number, InstanceId executor) const {
-  const PeerState& state = peers_[get_own_stream(executor)].state;
-  return probe_number <= state.adopted_probe_number ? std::optional(state.probe_number) : std::nullopt;
+  const Peer& peer = peers_[get_own_stream(executor)];
+  for (const PeerState* state : {&peer.previous_adoption, &peer.state}) {
+    if (probe_number <= state->adopted_probe_number) return state->probe_number;
+  }
+  return std::nullopt;
 }
 
 PeerGroup::InstanceList PeerGroup::list_available_instances() const {

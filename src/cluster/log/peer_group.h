@@ -29,6 +29,10 @@ class PeerGroup {
   void request_answers(uint64_t probe_number);
   // The next state asks `executor` to cover the probe with one of its own, which serves all origins.
   void delegate_probe(uint64_t probe_number, InstanceId executor);
+  // Whether a state for the executor of the last delegation is due. It delegates all probes created so far.
+  [[nodiscard]] bool is_executor_state_due() const {
+    return last_executor_ && peers_[get_own_stream(*last_executor_)].is_state_due;
+  }
   // Starts one probe that covers all those that peers have delegated so far.
   void adopt_delegated_probes();
   // Sends the own state to the peers that lack the announced SCN or a probe, or wait for a confirmation.
@@ -45,7 +49,7 @@ class PeerGroup {
   [[nodiscard]] Scn get_confirmed_scn() const;
   // Every member has answered the probes up to this one.
   [[nodiscard]] uint64_t get_answered_probe_number() const;
-  // The probe of `executor` that covers the own one with `probe_number`, if it has started one.
+  // An early probe of `executor` that covers the own one with `probe_number`, if it has started one.
   [[nodiscard]] std::optional<uint64_t> find_executor_probe(uint64_t probe_number, InstanceId executor) const;
   // The members that can run the programs of others, in ascending order. The first is the coordinator,
   // because the applier starts on the last.
@@ -59,6 +63,7 @@ class PeerGroup {
  private:
   struct Peer {
     PeerState state;
+    PeerState previous_adoption;  // The last state with a lower adopted_probe_number.
     Scn sent_clock;
     Scn sent_announced_scn;
     uint64_t sent_probe_number = 0;
@@ -76,7 +81,8 @@ class PeerGroup {
   std::array<Peer, kMaxStreamCount> peers_;
   PeerState own_state_;
   uint64_t last_probe_number_ = 0;
-  Duration min_standby_delay_{};  // In the period that ends at delay_period_end_.
+  std::optional<InstanceId> last_executor_;  // Set while the probes are delegated.
+  Duration min_standby_delay_{};             // In the period that ends at delay_period_end_.
   TimePoint delay_period_end_;
   InstanceList late_instances_;
 };

@@ -153,6 +153,8 @@ void PrimaryLog::process_batch() {
                                                  context_.protection.get_apply_credit());
   Admission admission = decide_admission(context_, streams_, batch_time_);
   update_control(admission);
+  // An answer to the executor can delegate the probes of requests that still wait for their frame.
+  if (context_.peers.is_executor_state_due()) take_requests(dependencies_.submissions);
   const bool has_ended_group_commit = run_group_commits(admission);
   process_point_lookups();
   if (!context_.is_open) open_if_ready();
