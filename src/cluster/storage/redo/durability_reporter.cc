@@ -24,8 +24,9 @@ DurabilityReporter::Peer& DurabilityReporter::get_peer(PeerId peer) {
 }
 
 void DurabilityReporter::report_acceptance(PeerId peer, const FramesAccepted& accepted) {
-  if (const auto entry = peers_.find(peer); entry != peers_.end()) send_reports(peer, entry->second);
+  // It goes first, because commits wait for it.
   server_.send_notification(peer, accepted);
+  if (const auto entry = peers_.find(peer); entry != peers_.end()) send_reports(peer, entry->second);
 }
 
 void DurabilityReporter::report_completion(const Responder<AppendFrames>& responder,
