@@ -26,6 +26,7 @@ stayed beside a second ledger. That plan won by noise in 2 of 8 seeds within 30 
 
 The [measurement](../measurements/where-the-time-goes.md#the-stalls) predates a [fix](../bugs/wrong-early-routes-stay.md) that lowered the share of wrong routes that the planner corrects from 25% to 3% of the accesses.
 Any share is too much: a payment that follows a rare account to another instance takes a hot page with it. A plan that moves no run costs nothing, so it now needs only four corrected accesses, and must still halve the wrong ones.
+In two runs after a parallel load of 10,000,000 accounts, the 14 and 18 ranges became 5, with the first plan under payments and 0.2 s after it. The machine was too busy to show a stall, or its absence, in the latencies.
 
 ## Results
 
@@ -33,8 +34,9 @@ Busy machine, storage in memory. With 5,000,000 accounts loaded through the appl
 The reviewer's figures for the same script before the change were 22 and 13 µs.
 
 `test_02_failover_with_unassisted_late_link_loses_nothing` failed 4 of 5 runs with three clusters on four cores at a load average of 200. Their histories show every private writer on its own instance, and latencies of 110 to 220 ms
-before the link was delayed, against a limit of 150 ms.
+before the link was delayed, against a limit of 150 ms. With one cluster at a time it passed 30 of 30 runs.
 
 ## Limits
 
-Groups with row locks run on the coordinator, also after the applier has moved there.
+Groups with row locks run on the coordinator, which is the lowest instance. The applier is the first instance that joins storage, so a start or a restart of storage can give both roles to one instance.
+The coordinator could be the lowest instance that is not the applier. That was not built: it moves the lock table in every fault test that restarts an instance, and there was no time to repeat them all.

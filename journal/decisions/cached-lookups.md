@@ -59,4 +59,7 @@ The dead-origin tests had idled for 100 ms before the death, so a probe's validi
 It only omits attempts, so the validation is unchanged. On a busy machine with storage in memory, in one overloaded run each, the validator loops fell from 21.9 to 4.3 µs per payment, and the snapshot loops from 32 to 23 µs.
 The cached attempts had been 15% of the primary's session threads. `repeat()`, which the batches call and which copied each repetition separately, had been another 5%.
 
+`primary-lookups` still uses the cache: its validator loops took 41 µs per lookup, against 31 before on a less busy machine.
+The other half of the loss was not located. The remaining profile is flat, with a third in `send` and `recv`; it was not compared with one of 0.6.0.
+
 **Cost.** After the first 1,024 misses, a cold table enters the cache up to 16 times more slowly, until half of the attempts succeed.
