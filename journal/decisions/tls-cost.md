@@ -32,7 +32,7 @@ The larger reads were not measured by themselves.
 
 ## The cached template, not built
 
-A session thread takes 60 µs per payment there. A profile with 1,000 connections had 41% in own code, with no function above 5%. The largest entries are first touches of a connection's memory:
+[A later attempt](session-threads.md) prefetches instead. A session thread takes 60 µs per payment there. A profile with 1,000 connections had 41% in own code, with no function above 5%. The largest entries are first touches of a connection's memory:
 its stack (4.8%), the hash table of prepared statements (3.1%), the input buffer (1.9%) and the portals. So a template should be judged by the cache lines that it avoids, not by instructions:
 
 1. Keep one record per thread for each repeated sequence of prepared statements, with its encoded `ProgramStatement`s and reply bytes. The ordinary path produces it, so the rules exist once.
