@@ -14,7 +14,7 @@ A check in `upgrade finalize` comes too late, because the primary runs the new r
 **Cost.** Only patterns that may differ run twice: those that ignore case, are not constant, or have `\x`, `\S`, a non-greedy quantifier, or alternatives or repetitions around groups, where the function returns what those decide.
 The translator of 0.7.0 stays in the program. Both marks are `Since<7>` fields, which are stored only for such definitions. An unmarked definition of an early 0.8.0 build gets the same error for the rows on which the rules differ.
 
-**Limit.** The list of new forms comes from the changes of the binder and from running the SQL scripts on both releases. It is matched on the parse tree, so a pattern that is not a literal escapes it. A function body can still use
+**Limit.** The list of new forms comes from the changes of the binder and from running the SQL scripts on both releases. It is matched on the parse tree, so a pattern that is not a literal escapes it, and `substring` with three arguments is refused unless one is evidently a number. My first list missed `USING (value)`, a frame offset in double precision and a pattern in a column, which a rollback to 0.7.0 showed. A function body can still use
 a statement that fails only when 0.7.0 runs it, such as a variable of type `regclass`. Views and functions store no results, so their patterns follow the corrections, as queries do.
 
 **Tests.** `test_definitions_mean_the_same_in_both_releases_or_fail`, `FunctionWithAmbiguousParameterNumbersRaisesAnError`, `PatternsThatCountAsUnchangedHaveEqualResults`, and with the program of 0.7.0 `test_stored_definitions_and_backups_do_not_change_their_meaning`.

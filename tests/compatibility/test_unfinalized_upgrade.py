@@ -38,6 +38,10 @@ NEW_DEFINITIONS = [
     r"ALTER TABLE files ADD CHECK (name !~ '\U0001F600')",
     """CREATE DOMAIN code AS text CHECK (VALUE SIMILAR TO '#"a#"%' ESCAPE '#')""",
     "CREATE VIEW elements AS SELECT value FROM jsonb_array_elements('[1]')",
+    "CREATE VIEW parts AS SELECT substring(name FROM name FOR name) FROM files",
+    "CREATE VIEW pairs AS SELECT 1 FROM jsonb_array_elements('[1]') a"
+    " JOIN jsonb_array_elements('[1]') b USING (value)",
+    "CREATE VIEW sums AS SELECT sum(n) OVER (ORDER BY n RANGE 1::float8 PRECEDING) FROM (SELECT 1::real n) t",
     "CREATE VIEW items AS WITH RECURSIVE a AS (SELECT * FROM b), b AS (SELECT 1 AS n) SELECT * FROM a",
     "CREATE FUNCTION catch() RETURNS void LANGUAGE plpgsql"
     " AS 'BEGIN NULL; EXCEPTION WHEN invalid_regular_expression THEN NULL; END'",
@@ -61,7 +65,7 @@ def test_definitions_mean_the_same_in_both_releases_or_fail(output_directory):
                     with pytest.raises(psycopg.errors.FeatureNotSupported, match=description):
                         connection.execute(f"INSERT INTO files VALUES ('{value}')")
 
-        connection.execute("CREATE TABLE files (name text)")
+        connection.execute("CREATE TABLE files (name text CHECK (substring(name FROM 1 FOR 2) <> ''))")
         connection.execute(f"CREATE INDEX ON files (name) WHERE {UNCHANGED_CONDITION}")
         for statement in NEW_DEFINITIONS:
             with pytest.raises(psycopg.errors.FeatureNotSupported, match="upgrade finalize"):

@@ -65,13 +65,16 @@ constexpr auto kPreviousConditionNames =
               construct);
 }
 
+// kUnknown unless `node` is a cast to a built-in type.
+TypeId get_cast_type(const Node& node) {
+  if (node.node_case != PG_QUERY__NODE__NODE_TYPE_CAST) return TypeId::kUnknown;
+  const PgQuery__TypeName& name = *node.type_cast->type_name;
+  return find_type_by_internal_name(get_string(*name.names[name.n_names - 1])).value_or(TypeId::kUnknown);
+}
+
 // Of a string literal, also inside casts to a string type.
 std::optional<std::string_view> find_string_literal(const Node& node) {
-  if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
-    const PgQuery__TypeName& name = *node.type_cast->type_name;
-    const std::optional<TypeId> type = find_type_by_internal_name(get_string(*name.names[name.n_names - 1]));
-    return type && is_string_type(*type) ? find_string_literal(*node.type_cast->arg) : std::nullopt;
-  }
+  if (is_string_type(get_cast_type(node))) return find_string_literal(*node.type_cast->arg);
   if (node.node_case != PG_QUERY__NODE__NODE_A_CONST ||
       node.a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL)
     return std::nullopt;
@@ -89,11 +92,33 @@ std::string_view get_function_name(const PgQuery__FuncCall& call) {
   return get_string(*call.funcname[call.n_funcname - 1]);
 }
 
+// Whether the text alone shows that.
+bool is_number(const Node& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL) {
+    const std::string_view name = get_function_name(*node.func_call);
+    return name.ends_with("length") || name == "position" || name == "strpos";
+  }
+  if (node.node_case == PG_QUERY__NODE__NODE_A_EXPR) {
+    const std::string_view name = get_string(*node.a_expr->name[node.a_expr->n_name - 1]);
+    return name == "+" || name == "-" || name == "*" || name == "/" || name == "%";
+  }
+  return find_integer_literal(node) != nullptr || is_integer_type(get_cast_type(node));
+}
+
+// Release 0.7.0 converted the offset for a key of type real to that type.
+void require_previous_frame(const PgQuery__WindowDef& window) {
+  for (const Node* offset : {window.start_offset, window.end_offset}) {
+    if (offset != nullptr && get_cast_type(*offset) == TypeId::kDouble)
+      throw_new_syntax("a frame offset with a cast to double precision");
+  }
+}
+
 void require_previous_call(const PgQuery__FuncCall& call) {
+  if (call.over != nullptr) require_previous_frame(*call.over);
   const std::string_view name = get_function_name(call);
   if (name == "substring" && call.n_args == 3) {
-    if (find_string_literal(*call.args[1]) || find_string_literal(*call.args[2]))
-      throw_new_syntax("substring with SIMILAR");
+    if (!is_number(*call.args[1]) && !is_number(*call.args[2]))
+      throw_new_syntax("substring with SIMILAR, or without a cast of its position to integer,");
   } else if ((name == "substring" || name.starts_with("regexp_")) && call.n_args >= 2) {
     require_previous_pattern(*call.args[1]);
   } else if (name == "similar_to_escape" && call.n_args >= 1) {
@@ -184,6 +209,11 @@ void require_previous_syntax(const Node& root) {
         require_previous_pattern(*operation.rexpr);
     } else if (node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT) {
       require_previous_with_order(node.select_stmt->with_clause);
+    } else if (node.node_case == PG_QUERY__NODE__NODE_WINDOW_DEF) {
+      require_previous_frame(*node.window_def);
+    } else if (node.node_case == PG_QUERY__NODE__NODE_JOIN_EXPR) {
+      for (const Node* name : NodeList(node.join_expr->using_clause, node.join_expr->n_using_clause))
+        used_column_names.insert(get_string(*name));
     } else if (node.node_case == PG_QUERY__NODE__NODE_RANGE_FUNCTION) {
       add_new_column_names(*node.range_function, new_column_names);
     } else if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {

@@ -12,6 +12,7 @@ namespace {
 std::vector<std::pair<size_t, size_t>> list_compared_ranges(const RegexMatches& matches,
                                                             RegexResultKind kind) {
   std::vector<std::pair<size_t, size_t>> ranges;
+  ranges.reserve(matches.ranges.size());
   for (const RegexMatches::Range& range : matches.ranges)
     ranges.push_back(kind == RegexResultKind::kExistence ? std::pair<size_t, size_t>()
                                                          : std::pair(range.offset, range.size));
