@@ -8,7 +8,6 @@ Log::Log(Runtime& runtime, InstanceIdentity identity, LogSettings settings,
          ShippingSettings shipping_settings, WriterEndpoint& writer)
     : loop_(runtime.create_monitored_loop("log")),
       planner_loop_(runtime.create_loop("placement")),
-      compression_loop_(runtime.create_monitored_loop("compression")),
       identity_(std::move(identity)),
       settings_(settings),
       shipping_settings_(shipping_settings),
@@ -113,9 +112,9 @@ void Log::start_primary_role() {
                                                        state_.view->record.configuration.get_start_scn(),
                                                        signal_, writer_.get_signal());
   primary_ = std::make_unique<PrimaryLog>(
-      PrimaryLog::Dependencies{loop_, planner_loop_, compression_loop_, identity_, settings_,
-                               shipping_settings_, site_connections_, submissions_, point_lookups_, signal_,
-                               read_gate_, read_validator_, statistics_, channel},
+      PrimaryLog::Dependencies{loop_, planner_loop_, identity_, settings_, shipping_settings_,
+                               site_connections_, submissions_, point_lookups_, signal_, read_gate_,
+                               read_validator_, statistics_, channel},
       state_);
   read_gate_.set_clock({channel, &channel->get_clock()});
   writer_.attach_channel(channel);

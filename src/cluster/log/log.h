@@ -53,7 +53,6 @@ class Log {
 
   EventLoop& loop_;
   EventLoop& planner_loop_;
-  EventLoop& compression_loop_;
   InstanceIdentity identity_;
   LogSettings settings_;
   ShippingSettings shipping_settings_;

@@ -1,6 +1,7 @@
 #include "cluster/log/log_stream.h"
 
 #include "common/base/mutation.h"
+#include "common/redo/record_compression.h"
 
 namespace redoguard {
 
@@ -25,7 +26,7 @@ LogStream::LogStream(LogContext& context, StreamIndex stream, FencingToken token
                  },
                  std::move(callbacks.on_durable_vector)}) {}
 
-RedoOffset LogStream::append_frame(FrameRecords records, Scn last_scn, std::span<const ByteSpan> value_blocks,
+RedoOffset LogStream::append_frame(Bytes frame, Scn last_scn, std::span<const ByteSpan> value_blocks,
                                    bool has_request_values) {
   const StreamPosition start = appender_.get_appended_tail();
   const TimePoint now = context_.loop.get_time();
@@ -35,11 +36,11 @@ RedoOffset LogStream::append_frame(FrameRecords records, Scn last_scn, std::span
   heartbeat_time_ = now + context_.settings.heartbeat_interval;
   has_inherited_time_ = leased_time_ == WallTime{};
 
-  Bytes& frame = records.frame;
   size_t size = frame.size();
   for (const ByteSpan block : value_blocks) size += block.size();
   context_.loop.announce_bulk_work(size);
-  const FrameHeader header{.format_version = records.format_version,
+  const uint64_t records_size = frame.size() - sizeof(FrameHeader);
+  const FrameHeader header{.format_version = compress_records(frame),
                            .database_id = context_.get_configuration().database_id,
                            .epoch = context_.get_configuration().epoch,
                            .last_scn = last_scn,
@@ -48,7 +49,7 @@ RedoOffset LogStream::append_frame(FrameRecords records, Scn last_scn, std::span
   const StreamPosition end = seal_frame(frame, header, start, value_blocks);
   const auto sealed_header = load_unaligned<FrameHeader>(frame.data());
   for (CreditAccount* account : {&primary_account_, &standby_account_})
-    account->charge_frame(last_scn, records.uncompressed_size);
+    account->charge_frame(last_scn, records_size);
   if (has_request_values) values_size_ += frame.size() - sealed_header.records_size;
   SharedBytes sealed(std::move(frame));
   recent_frames_->add_batch({start.offset, end, sealed});
@@ -64,7 +65,7 @@ TimePoint LogStream::append_heartbeat_if_due(Scn scn, TimePoint now, Duration de
   if (scn > appender_.get_appended_tail().scn || (has_inherited_time_ && leased_time_ != WallTime{}))
     heartbeat_time_ = std::min(heartbeat_time_, now + delay);
   if (appender_.get_pending_count() > 0) return TimePoint::max();
-  if (now >= heartbeat_time_) append_frame({}, scn, {}, false);
+  if (now >= heartbeat_time_) append_frame(Bytes(sizeof(FrameHeader), 0), scn, {}, false);
   return heartbeat_time_;
 }
 

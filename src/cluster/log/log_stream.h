@@ -13,14 +13,6 @@ struct RedoCredit {
   uint64_t records_size = 0;
 };
 
-// The records of a frame as it stores them.
-struct FrameRecords {
-  Bytes frame = Bytes(sizeof(FrameHeader), 0);  // Room for the header, then the records.
-  uint32_t format_version = kFrameFormatVersion;
-  uint64_t uncompressed_size = 0;
-  Scn first_scn;  // 0 without a record.
-};
-
 // Seals the frames of one stream, own or adopted, and appends them to storage.
 class LogStream {
  public:
@@ -31,9 +23,9 @@ class LogStream {
   // 0.
   void set_leased_time(WallTime leased_time) { leased_time_ = leased_time; }
   void set_report_delay(Duration max_delay) { appender_.set_report_delay(max_delay); }
-  // Returns the offset of the values. `has_request_values` means that programs will refer to some of
-  // `value_blocks`.
-  RedoOffset append_frame(FrameRecords records, Scn last_scn, std::span<const ByteSpan> value_blocks,
+  // `frame` has room for the header, and then the records. Returns the offset of the values.
+  // `has_request_values` means that programs will refer to some of `value_blocks`.
+  RedoOffset append_frame(Bytes frame, Scn last_scn, std::span<const ByteSpan> value_blocks,
                           bool has_request_values);
   // Lets the stream follow `scn` within `delay`. Returns when it needs to be called again, unless an append
   // completes or `scn` advances earlier.

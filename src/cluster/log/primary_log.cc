@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/base/mutation.h"
-#include "common/redo/record_compression.h"
 
 namespace redoguard {
 namespace {
@@ -23,16 +22,6 @@ uint64_t get_clock_step(const std::vector<ByteSpan>& value_blocks, uint64_t refe
   uint64_t size = 0;
   for (const ByteSpan block : value_blocks) size += block.size() - std::min(block.size(), kSmallBlockSize);
   return std::min(size, kMaxCountedSize) * reference_horizon / kSizePerHorizon;
-}
-
-// Records the changes of RecordBatch::frame, and compresses it. Thread-safe.
-FrameRecords prepare_records(Bytes frame, ChangedPages& changed_pages) {
-  const ByteSpan records = ByteSpan(frame).substr(sizeof(FrameHeader));
-  if (records.empty()) return {std::move(frame)};
-  changed_pages.record_changes(records);
-  const Scn first_scn = load_unaligned<RecordHeader>(records.data()).scn;
-  const uint32_t format_version = compress_records(frame);
-  return {std::move(frame), format_version, records.size(), first_scn};
 }
 
 }  // namespace
@@ -155,16 +144,23 @@ void PrimaryLog::process_batch() {
   update_control(admission);
   // An answer to the executor can delegate the probes of requests that still wait for their frame.
   if (context_.peers.is_executor_state_due()) take_requests(dependencies_.submissions);
-  const bool has_ended_group_commit = run_group_commits(admission);
+  const bool is_group_commit_due = batch_time_ >= next_group_commit_time_;
+  // Two group commits may follow each other at once, so the values and the record of a single commit never
+  // wait.
+  while (batch_time_ >= next_group_commit_time_) {
+    const Scn previous_record_scn = last_record_scn_;
+    if (!run_group_commit(admission)) break;
+    next_group_commit_time_ =
+        std::max(next_group_commit_time_ + get_group_commit_interval(last_record_scn_ != previous_record_scn),
+                 batch_time_);
+    admission = decide_admission(context_, streams_, batch_time_);
+  }
   process_point_lookups();
   if (!context_.is_open) open_if_ready();
   if (context_.is_open) dispatcher_.recover_outcomes();
 
-  writer_.release_results(streams_.get_own_stream().get_appender().get_accepted_scn(),
-                          has_ended_group_commit);
-  // The probe of an own program shares the transmission that ends the group commit.
-  if (admission.is_granted() && !compressing_commit_)
-    dispatcher_.dispatch_programs(streams_.get_own_stream());
+  writer_.release_results(streams_.get_own_stream().get_appender().get_accepted_scn(), is_group_commit_due);
+  if (admission.is_granted()) dispatcher_.dispatch_programs(streams_.get_own_stream());
   writer_.release_probed_tasks();
   update_writer(admission);
   if (dependencies_.read_gate.needs_probe()) {
@@ -172,7 +168,7 @@ void PrimaryLog::process_batch() {
     context_.peers.request_answers(probe_number);
     dependencies_.read_gate.assign_probe(probe_number);
   }
-  if (has_ended_group_commit) context_.peers.adopt_delegated_probes();
+  if (is_group_commit_due) context_.peers.adopt_delegated_probes();
   context_.peers.send_pending_states();
   release_replies();
 
@@ -182,7 +178,6 @@ void PrimaryLog::process_batch() {
     if (std::exchange(is_ticking_slowly_, false)) tick_timer_->start_after(0s);
   }
 
-  if (compressing_commit_) return dependencies_.signal.disable_notifications();
   const bool is_rate_limited = batch_time_ < next_group_commit_time_;
   if (is_rate_limited) dependencies_.signal.disable_notifications();
   const TimePoint deadline = is_rate_limited ? next_group_commit_time_ : next_heartbeat_time_;
@@ -203,37 +198,12 @@ Duration PrimaryLog::get_group_commit_interval(bool has_records) const {
       interval / (has_records ? 2 : 1), settings.gossip_interval);
 }
 
-bool PrimaryLog::run_group_commits(Admission& admission) {
-  const bool is_due = compressing_commit_ || batch_time_ >= next_group_commit_time_;
-  if (compressing_commit_ && compressing_commit_->compressed_records) {
-    finish_group_commit(std::move(*std::exchange(compressing_commit_, nullptr)),
-                        list_value_blocks(admission));
-    admission = decide_admission(context_, streams_, batch_time_);
-    // The next one must not delay the announcement of this one.
-    next_group_commit_time_ = std::max(next_group_commit_time_, batch_time_ + 1ns);
-  }
-  // Two group commits may follow each other at once, so the values and the record of a single commit never
-  // wait.
-  while (!compressing_commit_ && batch_time_ >= next_group_commit_time_) {
-    const Scn previous_record_scn = last_record_scn_;
-    if (!start_group_commit(admission)) break;
-    const bool has_records = compressing_commit_ || last_record_scn_ != previous_record_scn;
-    next_group_commit_time_ =
-        std::max(next_group_commit_time_ + get_group_commit_interval(has_records), batch_time_);
-    admission = decide_admission(context_, streams_, batch_time_);
-  }
-  return is_due && !compressing_commit_;
-}
-
-std::vector<ByteSpan> PrimaryLog::list_value_blocks(const Admission& admission) {
-  if (admission.credit.values_size == 0) return {};
-  return dispatcher_.list_value_blocks(admission.credit.values_size);
-}
-
-bool PrimaryLog::start_group_commit(const Admission& admission) {
+bool PrimaryLog::run_group_commit(const Admission& admission) {
   dependencies_.signal.enable_notifications();
   const size_t request_count = take_requests(dependencies_.submissions);
-  std::vector<ByteSpan> value_blocks = list_value_blocks(admission);
+  std::vector<ByteSpan> value_blocks;
+  if (admission.credit.values_size > 0)
+    value_blocks = dispatcher_.list_value_blocks(admission.credit.values_size);
   if (const uint64_t step = get_clock_step(value_blocks, context_.settings.reference_horizon); step != 0)
     context_.clock.advance_to({context_.clock.get_scn().value + step});
   const WallTime leased_time = context_.peers.update_leased_time(context_.state.write_lease_deadline);
@@ -246,55 +216,28 @@ bool PrimaryLog::start_group_commit(const Admission& admission) {
   // Around a large record, frames end below sealable_scn.
   const bool is_time_valid =
       covered.scn <= output.sealable_scn && std::ranges::none_of(output.batches, &RecordBatch::is_large);
-  GroupCommit commit{std::move(output), is_time_valid ? covered.leased_time : WallTime{}};
+  streams_.set_leased_time(is_time_valid ? covered.leased_time : WallTime{});
   previous_reading_ = reading;
-
-  const std::vector<RecordBatch>& batches = commit.output.batches;
-  const bool has_work = request_count > 0 || !value_blocks.empty() || !batches.empty();
-  if (has_work) context_.loop.record_commit_activity();
-  if (batches.size() == 1 && !batches.front().is_large() &&
-      batches.front().frame.size() > sizeof(FrameHeader) + context_.settings.min_offloaded_records_size) {
-    start_compression(std::move(commit));
-  } else {
-    finish_group_commit(std::move(commit), std::move(value_blocks));
-  }
-  return has_work;
-}
-
-void PrimaryLog::start_compression(GroupCommit commit) {
-  compressing_commit_ = std::make_shared<GroupCommit>(std::move(commit));
-  dependencies_.compression_loop.post_task(
-      [this, &loop = context_.loop, weak_commit = std::weak_ptr(compressing_commit_),
-       &changed_pages = dependencies_.read_validator.get_changed_pages(),
-       frame = std::move(compressing_commit_->output.batches.front().frame)]() mutable {
-        loop.post_task(
-            [this, weak_commit, records = prepare_records(std::move(frame), changed_pages)]() mutable {
-              const std::shared_ptr<GroupCommit> pending_commit = weak_commit.lock();
-              if (!pending_commit) return;  // The role has ended.
-              pending_commit->compressed_records = std::move(records);
-              schedule_batch();
-            });
-      });
-}
-
-void PrimaryLog::finish_group_commit(GroupCommit commit, std::vector<ByteSpan> value_blocks) {
-  WriterOutput& output = commit.output;
-  streams_.set_leased_time(commit.leased_time);
   process_report(output.report);
   routes_.add_samples(std::move(output.samples));
-  if (output.batches.empty() || output.batches.back().is_large()) output.batches.emplace_back();
-  for (RecordBatch& batch : std::span(output.batches).first(output.batches.size() - 1)) {
-    const Scn last_scn = batch.last_scn;
-    append_batch(std::move(batch), last_scn, {}, std::nullopt);
+
+  const bool has_work = request_count > 0 || !value_blocks.empty() || !output.batches.empty();
+  if (has_work) {
+    context_.loop.record_commit_activity();
+    if (output.batches.empty() || output.batches.back().is_large()) output.batches.emplace_back();
+    for (RecordBatch& batch : std::span(output.batches).first(output.batches.size() - 1)) {
+      const Scn last_scn = batch.last_scn;
+      append_batch(std::move(batch), last_scn, {});
+    }
+    // With the SCN of an earlier frame, the values would count as protected too early. They wait for a group
+    // commit.
+    if (needs_new_scn &&
+        output.sealable_scn == streams_.get_own_stream().get_appender().get_appended_tail().scn)
+      value_blocks.clear();
+    append_batch(std::move(output.batches.back()), output.sealable_scn, std::move(value_blocks));
   }
-  // With the SCN of an earlier frame, the values would count as protected too early. They wait for a group
-  // commit.
-  if (output.sealable_scn == streams_.get_own_stream().get_appender().get_appended_tail().scn &&
-      !is_mutation_enabled(Mutation::kValuesRepeatScn))
-    value_blocks.clear();
-  append_batch(std::move(output.batches.back()), output.sealable_scn, std::move(value_blocks),
-               std::move(commit.compressed_records));
   next_heartbeat_time_ = streams_.append_heartbeats(output.sealable_scn, batch_time_);
+  return has_work;
 }
 
 size_t PrimaryLog::take_requests(SubmissionQueue& queue) {
@@ -319,25 +262,22 @@ void PrimaryLog::process_report(const WriterReport& report) {
   writer_report_ = report;
 }
 
-void PrimaryLog::append_batch(RecordBatch batch, Scn last_scn, std::vector<ByteSpan> value_blocks,
-                              std::optional<FrameRecords> compressed_records) {
+void PrimaryLog::append_batch(RecordBatch batch, Scn last_scn, std::vector<ByteSpan> value_blocks) {
   LogStream& stream = streams_.get_own_stream();
   const SharedBytes outputs(std::move(batch.outputs));
   const size_t request_count = value_blocks.size();
   const bool has_records = batch.last_scn != Scn{};
-  FrameRecords records =
-      compressed_records
-          ? std::move(*compressed_records)
-          : prepare_records(std::move(batch.frame), dependencies_.read_validator.get_changed_pages());
   if (has_records) {
-    const Scn first_scn = records.first_scn;
+    const Scn first_scn = load_unaligned<RecordHeader>(batch.frame.data() + sizeof(FrameHeader)).scn;
     REDOGUARD_CHECK(stream.get_appender().get_appended_tail().scn < first_scn && batch.last_scn <= last_scn,
                     "first_scn={} last_scn={}", first_scn, last_scn);
     last_record_scn_ = batch.last_scn;
+    dependencies_.read_validator.get_changed_pages().record_changes(
+        ByteSpan(batch.frame).substr(sizeof(FrameHeader)));
     // No result announces the SCN of a part, and the next parts wait until all streams have passed it.
     if (batch.results.empty()) context_.peers.announce_scn(batch.last_scn);
-    records_size_ += records.uncompressed_size;
-    context_.statistics.redo_size += records.uncompressed_size;
+    records_size_ += batch.frame.size() - sizeof(FrameHeader);
+    context_.statistics.redo_size += batch.frame.size() - sizeof(FrameHeader);
     const size_t outcome_record_count =
         encode_outcome_records(batch.results, outputs, context_.identity.instance, outcome_records_);
     if (outcome_record_count > 0) streams_.record_forwarded_commits();
@@ -345,7 +285,7 @@ void PrimaryLog::append_batch(RecordBatch batch, Scn last_scn, std::vector<ByteS
   }
   if (has_records || request_count > 0) {
     const RedoOffset values_offset =
-        stream.append_frame(std::move(records), last_scn, value_blocks, request_count > 0);
+        stream.append_frame(std::move(batch.frame), last_scn, value_blocks, request_count > 0);
     dispatcher_.record_appended_values(request_count, {{context_.own_stream, values_offset}, last_scn});
   }
   writer_.add_results(

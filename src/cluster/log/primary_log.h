@@ -16,7 +16,6 @@ class PrimaryLog {
   struct Dependencies {
     EventLoop& loop;
     EventLoop& planner_loop;
-    EventLoop& compression_loop;
     const InstanceIdentity& identity;
     const LogSettings& settings;
     const ShippingSettings& shipping_settings;
@@ -62,32 +61,18 @@ class PrimaryLog {
     Scn scn;  // Read after the time.
   };
 
-  // From the writer's output until its frames are appended. No stream of this log gets a frame in between.
-  struct GroupCommit {
-    WriterOutput output;
-    WallTime leased_time;
-    std::optional<FrameRecords> compressed_records;  // Of the only batch, from the compression loop.
-  };
-
   void change_membership();
   void open_if_ready();
   void process_batch();
   [[nodiscard]] Duration get_group_commit_interval(bool has_records) const;
-  // Returns whether a group commit was due and has ended. Updates `admission`.
-  bool run_group_commits(Admission& admission);
-  // Takes the new requests and records, and seals them unless the compression loop gets the records first.
-  // Returns false if there were none.
-  bool start_group_commit(const Admission& admission);
-  void start_compression(GroupCommit commit);
-  [[nodiscard]] std::vector<ByteSpan> list_value_blocks(const Admission& admission);
-  void finish_group_commit(GroupCommit commit, std::vector<ByteSpan> value_blocks);
+  // Takes the new requests and records, and seals them. Returns false if there were none.
+  bool run_group_commit(const Admission& admission);
   size_t take_requests(SubmissionQueue& queue);
   // Point lookups seal no frame, so their requests and results wait for no group commit.
   void process_point_lookups();
   void process_report(const WriterReport& report);
   // `value_blocks` are the first ones of Dispatcher::list_value_blocks.
-  void append_batch(RecordBatch batch, Scn last_scn, std::vector<ByteSpan> value_blocks,
-                    std::optional<FrameRecords> compressed_records);
+  void append_batch(RecordBatch batch, Scn last_scn, std::vector<ByteSpan> value_blocks);
   void update_control(const Admission& admission);
   void update_writer(const Admission& admission);
   void release_replies();
@@ -104,7 +89,6 @@ class PrimaryLog {
   WriterProxy writer_;
   Dispatcher dispatcher_;
   WriterReport writer_report_;
-  std::shared_ptr<GroupCommit> compressing_commit_;
   Scn last_record_scn_;
   uint64_t records_size_ = 0;  // The sum over all appended records.
   ClockReading previous_reading_;

@@ -21,8 +21,6 @@ struct LogSettings {
   // that this saves shorten the queues by more than the interval grows.
   Duration group_commit_time_per_transaction = 12us;
   Duration max_backlog_group_commit_interval = 2ms;
-  // From this size on, compressing the records of a frame takes longer than passing them to another loop.
-  size_t min_offloaded_records_size = 32 * kKibibyte;
   // The longest time between two frames of a stream. It bounds how early the time of a loss report can be.
   Duration heartbeat_interval = 600ms;
   // How long a stream without records stays behind the clock: while the site has readers, which wait for its

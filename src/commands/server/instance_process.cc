@@ -24,7 +24,7 @@ namespace {
 
 constexpr Duration kLeaveTimeout = 10s;
 // The event loops of the components, the etcd clients and the HTTP listener.
-constexpr uint32_t kFixedThreadCount = 13;
+constexpr uint32_t kFixedThreadCount = 12;
 
 }  // namespace
 

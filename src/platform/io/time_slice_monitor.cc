@@ -40,8 +40,8 @@ struct SchedulingAttributes {
 Duration get_short_time_slice(std::string_view thread_name) {
   if (thread_name.starts_with("session-")) return 500us;
   const bool is_on_commit_path = thread_name == "log" || thread_name == "writer" ||
-                                 thread_name == "compression" || thread_name == "storage" ||
-                                 thread_name == "durable-write" || thread_name.starts_with("shipping-");
+                                 thread_name == "storage" || thread_name == "durable-write" ||
+                                 thread_name.starts_with("shipping-");
   return is_on_commit_path ? 100us : 0us;
 }
 

@@ -97,8 +97,6 @@ ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler, bool has_pr
   writer.slice_work_count = scheduler.draw_element({1, 32, 256});
   writer.max_undivided_size = scheduler.draw_element({0, 8191, 1 << 21});
   writer.record_part_size = scheduler.draw_element({1 << 13, 1 << 18});
-  // Half of the clusters pass all records to the compression loop.
-  if (writer.record_part_size == 1 << 13) log.min_offloaded_records_size = 0;
 
   ShippingSettings& shipping = settings.instance.shipping;
   shipping.is_assistance_enabled = scheduler.draw_percent(50);
