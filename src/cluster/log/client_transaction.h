@@ -26,15 +26,15 @@ struct ClientTransaction : TransactionNode {
   bool was_returned = false;
   uint64_t number = 0;
   // Its client may just have lost another instance, whose programs stay runnable until the next membership.
-  // So it runs only after all members have answered this probe, which starts at its arrival, or a later one
-  // of its executor.
+  // So it runs only after all members have answered this probe, which starts at its arrival. 0 for a short
+  // read.
   uint64_t probe_number = 0;
   TimePoint arrival_time;
   TimePoint deadline;
   CommitRequest request;
   CommitCallback callback;
   std::optional<StoredValues> values;
-  Assignment executor;         // Until kExecuting, the last one that was selected.
+  Assignment executor;
   RedoOffset executor_offset;  // Its record cannot precede this frame boundary of the executor's stream.
   // Set once another instance has reported an unknown outcome. It is the answer at `deadline`, unless that
   // instance has left by then.

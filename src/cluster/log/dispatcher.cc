@@ -42,7 +42,7 @@ void Dispatcher::add_request(CommitRequest request, CommitCallback callback, Tim
   transaction.needs_coordinator = request.placement.needs_coordinator;
   if (!request.placement.needs_coordinator) ++backlog_count_;
   transaction.number = ++last_number_;
-  transaction.probe_number = context_.peers.create_probe();
+  transaction.probe_number = context_.peers.start_probe();
   transaction.arrival_time = now;
   transaction.deadline =
       now + context_.settings.get_commit_timeout(request.program.size() + request.values.size());
@@ -97,14 +97,9 @@ void Dispatcher::dispatch_programs(const LogStream& own_stream) {
   while (ClientTransaction* transaction = find_covered(State::kAwaitingProtection, protected_scn))
     transactions_.set_state(*transaction, State::kAwaitingDispatch);
   const uint64_t answered_probe_number = context_.peers.get_answered_probe_number();
-  TransactionQueue<ClientTransaction> probed_transactions;
-  auto& queue = transactions_.get_queue(State::kAwaitingProbe);
-  for (auto next = queue.begin(); next != queue.end();) {
-    ClientTransaction& transaction = *next++;
-    if (transaction.probe_number <= answered_probe_number || find_executor_probe(transaction))
-      transactions_.set_state(transaction, State::kAwaitingDispatch, probed_transactions);
-  }
-  while (!probed_transactions.empty()) send_program(probed_transactions.front(), instances, accepted_scn);
+  for (auto& queue = transactions_.get_queue(State::kAwaitingProbe);
+       !queue.empty() && queue.front().probe_number <= answered_probe_number;)
+    send_program(queue.front(), instances, accepted_scn);
   while (ClientTransaction* transaction = transactions_.find_first(State::kAwaitingDispatch))
     send_program(*transaction, instances, accepted_scn);
   forwarded_programs_.send_batches();
@@ -131,18 +126,6 @@ RoutingKey Dispatcher::get_routing_key(const ClientTransaction& transaction) con
           is_batch_size(transaction.request.program.size())};
 }
 
-// The executor probes with its next group commit, which lookups and locking reads must not wait for. It
-// returns a program if a member does not answer, and the program then waits here, where it is refusable.
-bool Dispatcher::can_delegate_probe(const ClientTransaction& transaction) const {
-  return transaction.executor.instance != context_.identity.instance && !transaction.was_returned &&
-         !bypasses_group_commit(transaction.request.placement);
-}
-
-std::optional<uint64_t> Dispatcher::find_executor_probe(const ClientTransaction& transaction) const {
-  if (!can_delegate_probe(transaction)) return std::nullopt;
-  return context_.peers.find_executor_probe(transaction.probe_number, transaction.executor.instance);
-}
-
 void Dispatcher::send_program(ClientTransaction& transaction, std::span<const InstanceId> available_instances,
                               Scn accepted_scn) {
   const CommitRequest& request = transaction.request;
@@ -155,39 +138,31 @@ void Dispatcher::send_program(ClientTransaction& transaction, std::span<const In
     return fail_transaction(transaction, CommitOutcome::kUnavailable,
                             "timed out while it moved between the instances");
   }
-  TaskHeader header{.id = {context_.identity.instance, transaction.number},
-                    .routing_key = get_routing_key(transaction),
-                    .placement_version = control_.placement_version,
-                    .values = transaction.values,
-                    .kind = get_task_kind(request.placement),
-                    .is_background = request.placement.is_background,
-                    .size = static_cast<uint32_t>(request.program.size()),
-                    .remaining_timeout_ms = static_cast<uint32_t>(remaining_timeout_ms)};
+  const TaskHeader header{.id = {context_.identity.instance, transaction.number},
+                          .routing_key = get_routing_key(transaction),
+                          .placement_version = control_.placement_version,
+                          .values = transaction.values,
+                          .kind = get_task_kind(request.placement),
+                          .is_background = request.placement.is_background,
+                          .size = static_cast<uint32_t>(request.program.size()),
+                          .remaining_timeout_ms = static_cast<uint32_t>(remaining_timeout_ms)};
   const bool has_route = find_route(routes_, header.routing_key.position) != nullptr;
   // The header's key stays unchanged, so that the planner sees what the missing route would cost.
   RoutingKey key = header.routing_key;
   key.is_contended = contention_.is_contended() && request.program.size() < kMinBatchSize;
   const InstanceId executor = select_executor(routes_, key, header.id.origin, available_instances,
                                               context_.peers.get_lagging_instances());
-  transaction.executor = context_.links.get_member(executor);
-  if (can_delegate_probe(transaction)) {
-    context_.peers.delegate_probe(transaction.probe_number, executor);
-  } else {
-    context_.peers.request_answers(transaction.probe_number);
-  }
   if (executor != header.id.origin && transaction.values && transaction.values->scn > accepted_scn) {
     transaction.needs_acceptance = true;
     return transactions_.set_state(transaction, State::kAwaitingAcceptance);
   }
-  if (transaction.probe_number > context_.peers.get_answered_probe_number()) {
-    const std::optional<uint64_t> executor_probe_number = find_executor_probe(transaction);
-    if (!executor_probe_number) return transactions_.set_state(transaction, State::kAwaitingProbe);
-    header.executor_probe_number = *executor_probe_number;
-  }
+  if (transaction.probe_number > context_.peers.get_answered_probe_number())
+    return transactions_.set_state(transaction, State::kAwaitingProbe);
   contention_.record_program(has_route);
+  transaction.executor = context_.links.get_member(executor);
   transaction.executor_offset = context_.peers.get_durable_offset(get_own_stream(executor));
   transactions_.set_state(transaction, State::kExecuting);
-  if (executor == header.id.origin) return writer_.add_task({header, request.program});
+  if (executor == header.id.origin) return writer_.add_task(header, request.program);
   ++context_.statistics.forwarded_count;
   forwarded_programs_.add_part(transaction.executor, header, request.program);
 }

@@ -51,8 +51,6 @@ class Dispatcher {
   [[nodiscard]] RoutingKey get_routing_key(const ClientTransaction& transaction) const;
   [[nodiscard]] ClientTransaction* find_transaction(const TransactionId& id);
   void release_unaccepted_programs(const StreamAppender& appender);
-  [[nodiscard]] bool can_delegate_probe(const ClientTransaction& transaction) const;
-  [[nodiscard]] std::optional<uint64_t> find_executor_probe(const ClientTransaction& transaction) const;
   // The program waits instead if its probe is unanswered, or if it is for another instance and its values are
   // above `accepted_scn`.
   void send_program(ClientTransaction& transaction, std::span<const InstanceId> available_instances,

@@ -27,10 +27,6 @@ class ForwardingQueue {
     for (PendingBatch& pending : pending_) send_pending_batch(pending);
   }
 
-  [[nodiscard]] bool is_empty() const {
-    return std::ranges::all_of(pending_, [](const PendingBatch& pending) { return pending.headers.empty(); });
-  }
-
  private:
   struct PendingBatch {
     Assignment addressee;

@@ -143,7 +143,7 @@ void Log::submit_commit(CommitRequest request, CommitCallback callback) {
   callback = (request.placement.is_point_lookup ? point_lookup_callbacks_ : commit_callbacks_)
                  .register_callback(std::move(callback));
   if (!callback) return;
-  if (bypasses_group_commit(request.placement)) {
+  if (request.placement.is_point_lookup || request.placement.needs_coordinator) {
     point_lookups_.add_request(std::move(request), std::move(callback));
     return signal_.notify_loop_urgently();
   }

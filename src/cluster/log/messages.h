@@ -13,12 +13,8 @@ struct PeerState {
   Scn announced_scn;      // The sender waits for a state whose clock has reached it.
   bool is_ready = false;  // The sender's clock has passed the tails of its streams and its writer's records.
   bool is_draining = false;
-  uint64_t probe_number = 0;           // The sender waits for a state that answers it.
-  uint64_t answered_probe_number = 0;  // The last probe_number that the sender has from the addressee.
-  // The sender asks the addressee, as its executor, to probe all members in place of this probe.
-  uint64_t delegated_probe_number = 0;
-  // The addressee's last delegated_probe_number that had arrived when probe_number started.
-  uint64_t adopted_probe_number = 0;
+  uint64_t probe_number = 0;            // The sender waits for a state that answers it.
+  uint64_t answered_probe_number = 0;   // The last probe_number that the sender has from the addressee.
   std::optional<WallTime> leased_time;  // Of the sender's last group commit, if it held the write lease then.
   std::array<RedoOffset, kMaxStreamCount> durable_offsets{};  // Of the streams that the sender writes.
   Duration standby_delay{};  // The sender's shortest recent round trip to the synchronous standby.

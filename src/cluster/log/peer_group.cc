@@ -5,8 +5,6 @@ namespace redoguard {
 void PeerGroup::reset_states() {
   own_state_.is_ready = false;
   peers_ = {};
-  // The executor of a delegated probe may have left.
-  request_answers(last_probe_number_);
 }
 
 void PeerGroup::process_state(const PeerState& state) {
@@ -15,29 +13,7 @@ void PeerGroup::process_state(const PeerState& state) {
   const bool is_first_state = peer.state.header.membership_id != state.header.membership_id;
   peer.is_state_due = peer.is_state_due || is_first_state || state.announced_scn > peer.sent_clock ||
                       state.probe_number > peer.state.probe_number;
-  if (state.adopted_probe_number != peer.state.adopted_probe_number) peer.previous_adoption = peer.state;
   peer.state = state;
-}
-
-void PeerGroup::request_answers(uint64_t probe_number) {
-  last_executor_.reset();
-  if (probe_number > own_state_.probe_number) own_state_.probe_number = last_probe_number_;
-}
-
-void PeerGroup::delegate_probe(uint64_t probe_number, InstanceId executor) {
-  last_executor_ = executor;
-  Peer& peer = peers_[get_own_stream(executor)];
-  if (probe_number <= std::max(peer.delegated_probe_number, own_state_.probe_number)) return;
-  peer.delegated_probe_number = last_probe_number_;
-  peer.is_state_due = true;
-}
-
-void PeerGroup::adopt_delegated_probes() {
-  for (Peer& peer : peers_) {
-    if (peer.adopted_probe_number == peer.state.delegated_probe_number) continue;
-    peer.adopted_probe_number = peer.state.delegated_probe_number;
-    request_answers(create_probe());
-  }
 }
 
 void PeerGroup::send_pending_states() {
@@ -60,9 +36,6 @@ void PeerGroup::send_state(InstanceId instance) {
   peer.sent_probe_number = own_state_.probe_number;
   peer.is_state_due = false;
   own_state_.answered_probe_number = peer.state.probe_number;
-  if (instance == last_executor_) peer.delegated_probe_number = last_probe_number_;
-  own_state_.delegated_probe_number = peer.delegated_probe_number;
-  own_state_.adopted_probe_number = peer.adopted_probe_number;
   links_.send_message(instance, own_state_);
 }
 
@@ -119,14 +92,6 @@ uint64_t PeerGroup::get_answered_probe_number() const {
   for (const InstanceId instance : links_.get_peers())
     probe_number = std::min(probe_number, get_state(instance).answered_probe_number);
   return probe_number;
-}
-
-std::optional<uint64_t> PeerGroup::find_executor_probe(uint64_t probe_number, InstanceId executor) const {
-  const Peer& peer = peers_[get_own_stream(executor)];
-  for (const PeerState* state : {&peer.previous_adoption, &peer.state}) {
-    if (probe_number <= state->adopted_probe_number) return state->probe_number;
-  }
-  return std::nullopt;
 }
 
 PeerGroup::InstanceList PeerGroup::list_available_instances() const {

@@ -75,7 +75,6 @@ void PrimaryLog::change_membership() {
   context_.peers.reset_states();
   streams_.change_membership();
   dispatcher_.find_departed_executors();
-  writer_.return_unprobed_tasks(TimePoint::max());
   writer_control_.view = std::make_shared<const SiteView>(view);
   update_writer(decide_admission(context_, streams_, context_.loop.get_time()));
 }
@@ -122,10 +121,7 @@ void PrimaryLog::process_message(const ForwardedPrograms& message) {
   if (!context_.links.is_member(message.sender) || !context_.links.is_member(message.addressee)) return;
   if (!message.headers.empty())
     routes_.update_origin(message.sender.instance, message.headers.back().placement_version.routes_version);
-  const TimePoint now = context_.loop.get_time();
-  visit_parts(message.headers, message.parts, [&](const TaskHeader& header, SharedBytes program) {
-    writer_.add_forwarded_task({header, std::move(program)}, now);
-  });
+  visit_parts(message.headers, message.parts, std::bind_front(&WriterProxy::add_task, &writer_));
 }
 
 void PrimaryLog::process_message(const ForwardedResults& message) {
@@ -142,9 +138,6 @@ void PrimaryLog::process_batch() {
                                                  context_.protection.get_apply_credit());
   Admission admission = decide_admission(context_, streams_, batch_time_);
   update_control(admission);
-  // An answer to the executor can delegate the probes of requests that still wait for their frame.
-  if (context_.peers.is_executor_state_due()) take_requests(dependencies_.submissions);
-  const bool is_group_commit_due = batch_time_ >= next_group_commit_time_;
   // Two group commits may follow each other at once, so the values and the record of a single commit never
   // wait.
   while (batch_time_ >= next_group_commit_time_) {
@@ -159,16 +152,11 @@ void PrimaryLog::process_batch() {
   if (!context_.is_open) open_if_ready();
   if (context_.is_open) dispatcher_.recover_outcomes();
 
-  writer_.release_results(streams_.get_own_stream().get_appender().get_accepted_scn(), is_group_commit_due);
+  writer_.release_results(streams_.get_own_stream().get_appender().get_accepted_scn());
   if (admission.is_granted()) dispatcher_.dispatch_programs(streams_.get_own_stream());
-  writer_.release_probed_tasks();
   update_writer(admission);
-  if (dependencies_.read_gate.needs_probe()) {
-    const uint64_t probe_number = context_.peers.create_probe();
-    context_.peers.request_answers(probe_number);
-    dependencies_.read_gate.assign_probe(probe_number);
-  }
-  if (is_group_commit_due) context_.peers.adopt_delegated_probes();
+  if (dependencies_.read_gate.needs_probe())
+    dependencies_.read_gate.assign_probe(context_.peers.start_probe());
   context_.peers.send_pending_states();
   release_replies();
 

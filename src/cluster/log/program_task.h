@@ -36,10 +36,6 @@ enum class TaskKind : uint8_t {
   return placement.frees_space ? TaskKind::kFreeSpace : TaskKind::kWrite;
 }
 
-[[nodiscard]] inline bool bypasses_group_commit(const ProgramPlacement& placement) {
-  return placement.is_point_lookup || placement.needs_coordinator;
-}
-
 // Identifies the state from which an instance selects executors.
 struct PlacementVersion {
   uint64_t routes_version = 0;    // Of AnnounceRoutes, so all instances can compare it.
@@ -58,8 +54,6 @@ struct TaskHeader {
   uint32_t size = 0;           // Of the program.
   // What remains of the timeout of a program that an executor has returned. 0 for any other.
   uint32_t remaining_timeout_ms = 0;
-  // All members must answer this probe of the executor first. 0 if they have answered one of the origin.
-  uint64_t executor_probe_number = 0;
 };
 
 struct ProgramTask {

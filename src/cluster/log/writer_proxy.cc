@@ -10,32 +10,10 @@ std::pair<uint32_t, uint64_t> get_key(const TransactionId& id) { return {id.orig
 
 }  // namespace
 
-void WriterProxy::add_task(ProgramTask task) {
+void WriterProxy::add_task(const TaskHeader& header, SharedBytes program) {
   ++task_count_;
-  if (task.header.id.origin != context_.identity.instance) forwarded_ids_.insert(get_key(task.header.id));
-  input_.tasks.push_back(std::move(task));
-}
-
-void WriterProxy::add_forwarded_task(ProgramTask task, TimePoint now) {
-  if (task.header.executor_probe_number == 0) return add_task(std::move(task));
-  unprobed_tasks_.push_back({std::move(task), now + context_.settings.gossip_interval});
-}
-
-void WriterProxy::release_probed_tasks() {
-  const uint64_t answered_probe_number = context_.peers.get_answered_probe_number();
-  std::erase_if(unprobed_tasks_, [&](UnprobedTask& entry) {
-    if (entry.task.header.executor_probe_number > answered_probe_number) return false;
-    add_task(std::move(entry.task));
-    return true;
-  });
-}
-
-void WriterProxy::return_unprobed_tasks(TimePoint time) {
-  std::erase_if(unprobed_tasks_, [&](const UnprobedTask& entry) {
-    if (entry.deadline > time) return false;
-    deliver_result({.id = entry.task.header.id, .disposition = Disposition::kReturned}, {});
-    return true;
-  });
+  if (header.id.origin != context_.identity.instance) forwarded_ids_.insert(get_key(header.id));
+  input_.tasks.push_back({header, std::move(program)});
 }
 
 void WriterProxy::send_input(const WriterControl& control, Scn published_scn, uint64_t max_records_size) {
@@ -66,21 +44,16 @@ UnfinishedPrograms WriterProxy::find_unfinished_programs(std::vector<Transaction
   return {std::move(ids), context_.peers.get_durable_offset(context_.own_stream)};
 }
 
-void WriterProxy::release_results(Scn accepted_scn, bool is_group_commit_due) {
+void WriterProxy::release_results(Scn accepted_scn) {
   const Scn confirmed_scn =
       is_mutation_enabled(Mutation::kPlainLamportClock) ? kMaxScn : context_.peers.get_confirmed_scn();
   ScnVector limit = ScnVector::make_uniform(confirmed_scn, kMaxStreamCount);
   if (!is_mutation_enabled(Mutation::kAnswerBeforeAccepted))
     limit[context_.own_stream] = std::min(confirmed_scn, accepted_scn);
-  bool is_transmission_due = is_group_commit_due;
-  const auto deliver = [&](const HeldResult& result) {
-    is_transmission_due |=
-        result.header.scn == Scn{} && result.header.id.origin != context_.identity.instance;
-    deliver_result(result.header, result.output);
-  };
+  const auto deliver = [this](const HeldResult& result) { deliver_result(result.header, result.output); };
   results_.release_covered(limit, deliver);
   expired_results_.release_covered(limit, deliver);
-  if (is_transmission_due) forwarded_results_.send_batches();
+  forwarded_results_.send_batches();
 }
 
 void WriterProxy::expire_results(const Expiry& expiry) {
@@ -97,7 +70,6 @@ void WriterProxy::expire_results(const Expiry& expiry) {
                     .size = static_cast<uint32_t>(expiry.reason.size())},
                    SharedBytes(expiry.reason));
   });
-  return_unprobed_tasks(expiry.time);
   forwarded_results_.send_batches();
 }
 

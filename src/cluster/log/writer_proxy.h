@@ -26,12 +26,7 @@ class WriterProxy {
         on_own_result_(std::move(on_own_result)),
         forwarded_results_(context.links) {}
 
-  void add_task(ProgramTask task);
-  // The task waits here until all members have answered its executor_probe_number.
-  void add_forwarded_task(ProgramTask task, TimePoint now);
-  void release_probed_tasks();
-  // Returns the waiting tasks whose deadline is at or before `time` to their origins.
-  void return_unprobed_tasks(TimePoint time);
+  void add_task(const TaskHeader& header, SharedBytes program);
   void cancel_task(const TransactionId& id) { input_.cancellations.push_back(id); }
   void set_accepted_offset(RedoOffset offset) { input_.accepted_offset = offset; }
   // Sends the above to the writer.
@@ -39,27 +34,17 @@ class WriterProxy {
 
   // The records of `results` have been appended.
   void add_results(const std::vector<ResultHeader>& results, const SharedBytes& outputs, TimePoint deadline);
-  // The results of records cannot be revealed before their protection. So they wait for a call with
-  // `is_group_commit_due`, and share a transmission with the states of that group commit.
-  void release_results(Scn accepted_scn, bool is_group_commit_due);
+  void release_results(Scn accepted_scn);
   void expire_results(const Expiry& expiry);
 
   [[nodiscard]] UnfinishedPrograms find_unfinished_programs(std::vector<TransactionId> ids) const;
   [[nodiscard]] size_t get_held_result_count() const { return results_.get_size(); }
-  [[nodiscard]] bool is_idle() const {
-    return task_count_ == 0 && unprobed_tasks_.empty() && results_.is_empty() &&
-           forwarded_results_.is_empty();
-  }
+  [[nodiscard]] bool is_idle() const { return task_count_ == 0 && results_.is_empty(); }
 
  private:
   struct HeldResult {
     ResultHeader header;
     SharedBytes output;
-  };
-
-  struct UnprobedTask {
-    ProgramTask task;
-    TimePoint deadline;
   };
 
   void deliver_result(const ResultHeader& header, const SharedBytes& output);
@@ -68,7 +53,6 @@ class WriterProxy {
   WriterChannel& channel_;
   ResultHandler on_own_result_;
   WriterInput input_;
-  std::vector<UnprobedTask> unprobed_tasks_;
   size_t task_count_ = 0;                                             // Of the tasks without a result.
   absl::flat_hash_set<std::pair<uint32_t, uint64_t>> forwarded_ids_;  // Of those from other origins.
   ReplyQueue<HeldResult> results_;

@@ -311,52 +311,6 @@ TEST(CommitPathTest, PaymentOfADeadOriginDoesNotRunAfterItsForwardedRepetition) 
       {.adjust_settings = use_forwarding});
 }
 
-TEST(CommitPathTest, OriginsOfForwardedPaymentsDoNotProbeEachOther) {
-  check_scenario(
-      [](Scenario& scenario) {
-        ConflictingPayments payments(scenario);
-        scenario.environment.set_thread_stalls(0, 1ms);
-        scenario.run_for(100ms);
-        const auto probe_numbers = std::make_shared<std::set<uint64_t>>();
-        scenario.environment.get_network().add_observer(
-            [=](const Host& source, const Host& destination, const Message& message) {
-              if (message.type == PeerState::kType && source == kOrigin && destination == kOtherOrigin)
-                probe_numbers->insert(decode_value<PeerState>(message.header).value().probe_number);
-            });
-        const size_t first_index = payments.submit_payments(500ms, 5ms);
-        scenario.run_for(200ms);
-        payments.expect_commits(first_index, kOrigin, 200ms);
-        // Of 100 payments. The collector's reads probe too.
-        EXPECT_LT(probe_numbers->size(), 20);
-      },
-      {.adjust_settings = use_forwarding});
-}
-
-// The pause ends before the member counts as silent.
-TEST(CommitPathTest, ExecutorReturnsAPaymentWhileAMemberDoesNotAnswerItsProbe) {
-  check_scenario(
-      [](Scenario& scenario) {
-        ConflictingPayments payments(scenario);
-        scenario.environment.set_thread_stalls(0, 1ms);
-        scenario.run_for(100ms);
-        const auto is_returned = std::make_shared<bool>();
-        scenario.environment.get_network().add_observer(
-            [=](const Host&, const Host& destination, const Message& message) {
-              if (message.type != ForwardedResults::kType || destination != kOrigin) return;
-              const ForwardedResults results = decode_value<ForwardedResults>(message.header).value();
-              *is_returned |= results.headers.front().disposition == Disposition::kReturned;
-            });
-        scenario.get_loop(kOtherOrigin, "log").stall_thread(200ms);
-        const size_t first_index = scenario.history.attempts.size();
-        payments.submit_payment(kOrigin);
-        scenario.run_for(150ms);
-        EXPECT_TRUE(*is_returned);
-        scenario.run_for(250ms);
-        payments.expect_commits(first_index, kOrigin, 400ms);
-      },
-      {.adjust_settings = use_forwarding});
-}
-
 // The reader's commit point lags behind that of the applier's instance.
 TEST(CommitPathTest, CachedLookupDoesNotMissAPaymentThatAnotherInstanceHasShown) {
   check_scenario(
