@@ -205,10 +205,8 @@ Task<Result<SiteStatuses>> PromotionDriver::fence_sites(const RoleInputs& inputs
 
 Task<Result<SiteStatuses>> PromotionDriver::fence_consulted_sites(const RoleInputs& inputs) {
   const std::vector<SiteTopology>& sites = context_.identity.sites;
-  const RecoveryPlan plan = plan_recovery(inputs.record, sites, inputs.statuses, inputs.site);
-  // Any site that is ahead of a restarted primary shows that its disk is old.
-  const bool consults_all = inputs.record.is_restart_pending() || plan.compares_all_sites;
-  const std::vector<std::string> consulted_sites = consults_all ? list_other_sites(inputs) : plan.sources;
+  const std::vector<std::string> consulted_sites =
+      list_consulted_sites(inputs.record, sites, inputs.statuses, inputs.site);
   const Result<SiteStatuses> statuses = co_await fence_sites(inputs, consulted_sites);
   if (!statuses || !plan_recovery(inputs.record, sites, *statuses, inputs.site).compares_all_sites)
     co_return statuses;

@@ -55,24 +55,26 @@ tl::unexpected<Error> make_barrier_refusal(const std::string& site) {
 
 // Without a primary, the other standbys may never receive the redo that the repair of a page needs. They get
 // it from `site` after its promotion, and until the repair only the transactions that use the page fail.
-bool is_repairable_as_primary(const ClusterRecord& record, const std::string& site,
-                              const SiteStatuses& statuses) {
+std::vector<std::string> list_repair_sources(const ClusterRecord& record, const std::string& site,
+                                             const SiteStatuses& statuses) {
   const SiteStatus& target = statuses.at(site);
-  return std::ranges::all_of(target.storage.corruptions.entries,
-                             [](const Corruption& corruption) {
-                               return corruption.kind >= CorruptionKind::kLostPageScn &&
-                                      corruption.kind <= CorruptionKind::kInvalidPage;
-                             }) &&
-         std::ranges::any_of(statuses, [&](const auto& entry) {
-           const auto& [other, status] = entry;
-           return other != site && other != record.configuration.primary_site && has_copy(record, &status) &&
-                  status.is_in_epoch_of(record) && status.storage.corruptions.is_empty() &&
-                  !has_redo_gap(target, status);
-         });
+  const auto is_page_corruption = [](const Corruption& corruption) {
+    return corruption.kind >= CorruptionKind::kLostPageScn && corruption.kind <= CorruptionKind::kInvalidPage;
+  };
+  const CorruptionList& corruptions = target.storage.corruptions;
+  if (corruptions.is_empty() || !std::ranges::all_of(corruptions.entries, is_page_corruption)) return {};
+  std::vector<std::string> sources;
+  for (const auto& [other, status] : statuses) {
+    if (other != record.configuration.primary_site && has_copy(record, &status) &&
+        status.is_in_epoch_of(record) && status.storage.corruptions.is_empty() &&
+        !has_redo_gap(target, status))
+      sources.push_back(other);
+  }
+  return sources;
 }
 
 Result<> check_standby_target(const ClusterRecord& record, const std::string& site,
-                              const SiteStatuses& statuses) {
+                              const SiteStatuses& statuses, RecoveryPlan& plan) {
   if (Result<> promotable = check_promotable(record, site, statuses); !promotable) return promotable;
   const ClusterConfiguration& configuration = record.configuration;
   if (site != configuration.synchronous_site)
@@ -83,8 +85,8 @@ Result<> check_standby_target(const ClusterRecord& record, const std::string& si
                                                 : "the protection mode is maximum-performance");
   }
   const SiteStatus& status = statuses.at(site);
-  if (Result<> health = check_no_corruption(site, status);
-      !health && !is_repairable_as_primary(record, site, statuses))
+  plan.repair_sources = list_repair_sources(record, site, statuses);
+  if (Result<> health = check_no_corruption(site, status); !health && plan.repair_sources.empty())
     return health;
   if (is_mutation_enabled(Mutation::kIgnorePreviousCut)) return {};
   // Until then the primary may still be opening.
@@ -155,8 +157,9 @@ RecoveryPlan plan_recovery(const ClusterRecord& record, const std::vector<SiteTo
   const SiteStatus* status = find_site_status(statuses, target);
   if (status == nullptr) return {check_complete_copy(record, target, statuses)};
   const bool is_restart = target == configuration.primary_site;
-  RecoveryPlan plan{is_restart ? check_disk_current(record, target, statuses)
-                               : check_standby_target(record, target, statuses)};
+  RecoveryPlan plan;
+  plan.completeness = is_restart ? check_disk_current(record, target, statuses)
+                                 : check_standby_target(record, target, statuses, plan);
   // The barrier of a later term is above all commits that have waited for the site.
   const ProtectionTerm* last_term = find_last_ended_term(record, target);
   plan.has_protected_commits =
@@ -178,6 +181,21 @@ RecoveryPlan plan_recovery(const ClusterRecord& record, const std::vector<SiteTo
       plan.completeness = plan_term_recovery(record, term, sites, statuses, target, plan);
   }
   return plan;
+}
+
+std::vector<std::string> list_consulted_sites(const ClusterRecord& record,
+                                              const std::vector<SiteTopology>& sites,
+                                              const SiteStatuses& statuses, const std::string& target) {
+  const RecoveryPlan plan = plan_recovery(record, sites, statuses, target);
+  // Any site that is ahead of a restarted primary shows that its disk is old.
+  const bool consults_all = target == record.configuration.primary_site || plan.compares_all_sites;
+  std::vector<std::string> consulted_sites;
+  for (const auto& [site, status] : statuses) {
+    if (site != target && (consults_all || std::ranges::count(plan.sources, site) != 0 ||
+                           std::ranges::count(plan.repair_sources, site) != 0))
+      consulted_sites.push_back(site);
+  }
+  return consulted_sites;
 }
 
 Result<> check_all_commits_held(const ClusterRecord& record, const std::vector<SiteTopology>& sites,

@@ -63,10 +63,20 @@ class RoleRulesTest : public testing::Test {
     adopt_record(site);
   }
 
+  // Also checks that a promotion, which sees only the consulted sites, does not cancel a complete plan.
   RecoveryPlan plan_site_recovery(const std::string& site) {
-    return plan_recovery(record_, sites_, statuses_, site);
+    RecoveryPlan plan = plan_recovery(record_, sites_, statuses_, site);
+    if (!plan.completeness) return plan;
+    SiteStatuses fenced{{site, statuses_.at(site)}};
+    for (const std::string& other : list_consulted_sites(record_, sites_, statuses_, site))
+      fenced.emplace(other, statuses_.at(other));
+    const RecoveryPlan final_plan = plan_recovery(record_, sites_, fenced, site);
+    EXPECT_EQ(get_refusal(final_plan.completeness), "accepted");
+    EXPECT_EQ(final_plan.sources, plan.sources);
+    return plan;
   }
   std::string get_ineligibility(const std::string& site) {
+    plan_site_recovery(site);
     return get_refusal(check_all_commits_held(record_, sites_, statuses_, site));
   }
   std::string get_verification_refusal() {

@@ -298,8 +298,8 @@ void describe_readiness(ClusterStatus& cluster, SiteReport& report, const Cluste
 void add_seed_conditions(ClusterStatus& cluster) {
   const ClusterRecord& record = *cluster.state.record;
   const SiteStatus* primary = find_site_status(cluster.state.statuses, record.configuration.primary_site);
-  if (primary == nullptr) return;
-  const bool is_open = primary->is_open_primary_of(record);
+  if (primary == nullptr && cluster.accepts_commits != false) return;
+  const bool is_open = primary != nullptr && primary->is_open_primary_of(record);
   if (is_open && primary->storage.corruptions.is_empty()) return;
   for (SiteReport& report : cluster.sites) {
     for (std::string& reason : report.reasons) {
@@ -376,7 +376,6 @@ ClusterStatus summarize_cluster(const std::vector<SiteTopology>& sites, ClusterS
     describe_readiness(cluster, report, responses);
   }
   advise_successor(cluster, sites);
-  add_seed_conditions(cluster);
   const uint32_t stream_count = cluster.state.record->configuration.stream_count;
   for (size_t index = 0; index < sites.size(); ++index) {
     cluster.sites[index].instance_count = sites[index].instance_count;
@@ -393,6 +392,7 @@ ClusterStatus summarize_cluster(const std::vector<SiteTopology>& sites, ClusterS
   } else {
     cluster.refusal = fmt::format("site {} is not in the configuration file", primary_site);
   }
+  add_seed_conditions(cluster);
   return cluster;
 }
 

@@ -289,6 +289,11 @@ TEST_F(StatusSummaryTest, AdviceToSeedNamesWhatThePrimaryLacks) {
   EXPECT_THAT(get_status().sites[2].reasons.front(), testing::EndsWith("once the primary is undamaged"));
   restart_storage("a");
   EXPECT_THAT(get_status().sites[2].reasons.front(), testing::EndsWith("once a primary is open"));
+  hide_site("a");
+  get_links("b").unreachable_sites = {"a"};
+  EXPECT_THAT(get_status().sites[2].reasons.front(), testing::EndsWith("`redoguard seed c`"));
+  responses_["b"].storage_time += 2s;
+  EXPECT_THAT(get_status().sites[2].reasons.front(), testing::EndsWith("once a primary is open"));
 }
 
 TEST_F(StatusSummaryTest, LossStartsWhereTheHistoryHasForked) {
