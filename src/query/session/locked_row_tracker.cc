@@ -22,6 +22,24 @@ void LockedRowTracker::record_row_lock(const sql::Table& table, ByteSpan key,
   memory_size_ += sizeof(LockedRow) + key.size();
 }
 
+void LockedRowTracker::record_volatile_read(const sql::Table& table) {
+  last_read_indexes_[table.name] = result_row_count_;
+  check_volatile_reads();
+}
+
+void LockedRowTracker::check_volatile_reads() {
+  for (const auto& [table_name, result_index] : last_read_indexes_) {
+    if (result_index >= checked_row_count_ && writes_->has_table(table_name))
+      refuse_fetch(
+          "fetching from a query whose volatile function reads a table that has changed since its start");
+  }
+}
+
+void LockedRowTracker::refuse_fetch(std::string_view construct) {
+  has_refused_fetch_ = true;
+  sql::throw_unsupported(construct);
+}
+
 void LockedRowTracker::read_original_rows(const RunContext& run) {
   TreeStore store(run);
   for (; unread_count_ > 0; --unread_count_) {
@@ -31,13 +49,15 @@ void LockedRowTracker::read_original_rows(const RunContext& run) {
 }
 
 void LockedRowTracker::check_next_result_row(const RunContext* run) {
+  check_volatile_reads();
   std::optional<TreeStore> store;
   if (run != nullptr) store.emplace(*run);
   for (; !rows_.empty() && rows_.front().result_index == checked_row_count_; rows_.pop_front()) {
     const LockedRow& row = rows_.front();
-    if (store && hash_stored_row(*store, row.tree, row.key) != row.content_hash)
-      sql::throw_unsupported(
-          "fetching a row that the transaction has changed since the start of a locking query");
+    // A schema change is not among the written rows.
+    if (writes_->has_row(row.tree, row.key) ||
+        (store && hash_stored_row(*store, row.tree, row.key) != row.content_hash))
+      refuse_fetch("fetching a row that the transaction has changed since the start of a locking query");
     memory_size_ -= sizeof(LockedRow) + row.key.size();
   }
   unread_count_ = std::min(unread_count_, rows_.size());

@@ -25,10 +25,17 @@ class DiscardingSink final : public sql::RowSink {
   void write_row(std::span<const sql::Value> /*values*/) override {}
 };
 
-class DuplicateKeyFinder final : public sql::RowLockObserver {
+// Finds the last duplicate key of a write, and reports its rows to the suspended queries of the transaction.
+class WriteObserver final : public sql::RowLockObserver {
  public:
-  void record_row_lock(const sql::Table& /*table*/, ByteSpan /*key*/,
-                       sql::LockStrength /*strength*/) override {}
+  explicit WriteObserver(Transaction& transaction) : transaction_(transaction) {}
+
+  void record_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength /*strength*/) override {
+    transaction_.visit_write_sets(
+        [&](WriteSet& writes) { writes.add_row(table, key, transaction_.last_savepoint_number); });
+  }
+  void record_requested_lock(const sql::Table& /*table*/, ByteSpan /*key*/,
+                             sql::LockStrength /*strength*/) override {}
   bool try_row_lock(const sql::Table& /*table*/, ByteSpan /*key*/, sql::LockStrength /*strength*/) override {
     return true;
   }
@@ -44,6 +51,7 @@ class DuplicateKeyFinder final : public sql::RowLockObserver {
   std::optional<LockRowsArguments::Row> last_key;
 
  private:
+  Transaction& transaction_;
   Bytes key_bytes_;
 };
 
@@ -150,8 +158,9 @@ void SnapshotExecution::start_execution() {
     transaction_.snapshot.release_unpinned_snapshot();
   }
   const ByteSpan parameters = transaction_.program.get_parameters(request_.parameters);
-  if (row_limit_ != 0 && request_.statement->locks_rows && !request_.statement->is_write)
-    locked_rows_ = std::make_unique<LockedRowTracker>();
+  const bool locks_rows = request_.statement->locks_rows;
+  if (row_limit_ != 0 && (locks_rows || plan_.calls_stored_function) && !request_.statement->is_write)
+    locked_rows_ = std::make_unique<LockedRowTracker>(transaction_.start_write_set(locks_rows));
   if (row_limit_ != 0 && plan_.reads_table && !transaction_.state.has_write) {
     if (!stack_charge_.set_size(Coroutine::kStackSize)) {
       sql::throw_error(
@@ -178,9 +187,7 @@ void SnapshotExecution::start_execution() {
 void SnapshotExecution::check_locked_rows() {
   if (!transaction_.state.has_write) return locked_rows_->check_next_result_row(nullptr);
   if (!is_buffering_) locked_rows_->read_original_rows(original_pages_->get_context());
-  is_accessing_setting_ = true;  // A writer cannot repeat this error either.
   locked_rows_->check_next_result_row(&transaction_.snapshot.get_run());
-  is_accessing_setting_ = false;
 }
 
 uint64_t SnapshotExecution::execute_write() {
@@ -189,7 +196,7 @@ uint64_t SnapshotExecution::execute_write() {
   const uint64_t flush_count = context_.flush_count;
   while (true) {
     transaction_.snapshot.prepare_undo(transaction_.state.savepoint.get());
-    DuplicateKeyFinder finder;
+    WriteObserver finder(transaction_);
     uint64_t row_count = 0;
     std::optional<sql::SqlError> error = capture_statement_error([&] {
       row_count = run_executor(transaction_.program.get_parameters(request_.parameters),
@@ -232,7 +239,9 @@ sql::ExecutionContext SnapshotExecution::make_execution_context() {
 }
 
 uint64_t SnapshotExecution::execute_plan(ByteSpan parameters, const RunContext& run) try {
-  return run_executor(parameters, run, locked_rows_.get());
+  if (!request_.statement->is_write) return run_executor(parameters, run, locked_rows_.get());
+  WriteObserver observer(transaction_);
+  return run_executor(parameters, run, &observer);
 } catch (const sql::SqlError& error) {
   log_error(error);
   throw;
@@ -242,6 +251,10 @@ uint64_t SnapshotExecution::run_executor(ByteSpan parameters, const RunContext& 
                                          sql::RowLockObserver* observer) {
   sql::ExecutionContext execution_context = make_execution_context();
   execution_context.lock_observer = observer;
+  if (plan_.kind >= sql::StatementKind::kCreateTable) {
+    transaction_.visit_write_sets(
+        [this](WriteSet& writes) { writes.add_schema_change(transaction_.last_savepoint_number); });
+  }
   const uint64_t row_count = executor_->execute_plan(plan_, parameters, run, execution_context, *this);
   if (request_.statement->is_write) {
     transaction_.state.row_sequence = execution_context.row_sequence;
@@ -286,6 +299,8 @@ bool SnapshotExecution::fetch_buffered_rows() {
     context_.output.append(row);
     finish_row(context_.output.size() - row.size());
   }
+  // A function may have rejected the rows after the last one.
+  if (locked_rows_ && !is_fetch_complete()) locked_rows_->check_volatile_reads();
   return is_fetch_complete();
 }
 
@@ -339,7 +354,7 @@ void SnapshotExecution::log_result(StatementAction action, uint64_t row_limit) {
 
 void SnapshotExecution::log_error(const sql::SqlError& error) {
   if (!plan_.reads_table || !transaction_.may_commit_after_error() || !is_data_dependent(error) ||
-      is_accessing_setting_) {
+      is_accessing_setting_ || (locked_rows_ && locked_rows_->has_refused_fetch())) {
     return;
   }
   LoggedStatement& logged = get_logged_statement();

@@ -127,7 +127,7 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions, sql::Sequen
   size_t buffered_row_offset_ = 0;
   MemoryCharge stack_charge_{context_.environment.portal_stack_budget};
   std::function<void(ByteSpan)> consume_row_;      // Valid during fetch_cursor_rows.
-  std::unique_ptr<LockedRowTracker> locked_rows_;  // For a locking query that is fetched in parts.
+  std::unique_ptr<LockedRowTracker> locked_rows_;  // For a query in parts, with locks or functions.
   SnapshotPageAccess* original_pages_ = nullptr;   // For `locked_rows_`, while `generator_` runs.
   SessionMemory::Reservation locked_rows_memory_{context_.memory};
   std::unique_ptr<Generator> generator_;

@@ -174,6 +174,7 @@ void Transaction::roll_back_to_savepoint(const SavepointPointer& savepoint) {
     // The next statement on the snapshot then replays the program.
     state.needs_replay |= savepoint->statement_count < replayed_statement_count;
   }
+  visit_write_sets([&](WriteSet& writes) { writes.roll_back_to_savepoint(savepoint->number); });
   context_.variables.roll_back_to(savepoint->variables);
   state.block = TransactionBlock::kExplicit;
   state.constraint_modes = savepoint->constraint_modes;
@@ -183,7 +184,15 @@ void Transaction::roll_back_to_savepoint(const SavepointPointer& savepoint) {
   context_.sequences.skip_rolled_back_values(savepoint->number);
 }
 
+std::shared_ptr<const WriteSet> Transaction::start_write_set(bool tracks_rows) {
+  std::erase_if(write_sets_, [](const std::weak_ptr<WriteSet>& entry) { return entry.expired(); });
+  auto writes = std::make_shared<WriteSet>(tracks_rows);
+  write_sets_.push_back(writes);
+  return writes;
+}
+
 void Transaction::charge_memory(size_t additional_size) {
+  visit_write_sets([&](const WriteSet& writes) { additional_size += writes.get_memory_size(); });
   const size_t savepoints_size = state.savepoint ? state.savepoint->memory_size : 0;
   if (charge_.set_size(program.get_size() + savepoints_size + additional_size +
                        snapshot.get_changed_page_count() * kPageSize))

@@ -3,6 +3,7 @@
 #include "query/program/lock_rows_program.h"
 #include "query/program/program_builder.h"
 #include "query/session/transaction_snapshot.h"
+#include "query/session/write_set.h"
 #include "query/sql/catalog/constraint_modes.h"
 
 namespace redoguard {
@@ -85,6 +86,15 @@ class Transaction {
   // Undoes the writes and SET statements since `savepoint`, and keeps the statements for verification.
   void roll_back_to_savepoint(const SavepointPointer& savepoint);
 
+  // The result collects the writes from now on, until its last owner releases it.
+  [[nodiscard]] std::shared_ptr<const WriteSet> start_write_set(bool tracks_rows);
+  template <typename Visitor>
+  void visit_write_sets(Visitor&& visit) {
+    for (const std::weak_ptr<WriteSet>& entry : write_sets_) {
+      if (const std::shared_ptr<WriteSet> writes = entry.lock()) visit(*writes);
+    }
+  }
+
   // Accounts for the program and the changed pages; throws 53200 if all transactions together are too large.
   void charge_memory(size_t additional_size = 0);
   // Discards the statements, snapshot and private pages.
@@ -102,6 +112,7 @@ class Transaction {
  private:
   SessionContext& context_;
   MemoryCharge charge_;
+  std::vector<std::weak_ptr<WriteSet>> write_sets_;
 };
 
 }  // namespace redoguard

@@ -34,3 +34,63 @@ FETCH pending
 unsupported: FETCH pending
 ROLLBACK
 SELECT * FROM instructions ORDER BY id
+-- The same holds over a view or a subquery, and for a change that leaves equal values.
+CREATE VIEW all_instructions AS SELECT * FROM instructions
+BEGIN
+DECLARE pending CURSOR FOR SELECT id FROM all_instructions ORDER BY id DESC FOR UPDATE
+FETCH pending
+DELETE FROM instructions WHERE id IN (5, 3)
+FETCH pending
+unsupported: FETCH pending
+ROLLBACK
+BEGIN
+UPDATE instructions SET is_settled = false WHERE id = 1
+DECLARE pending CURSOR FOR SELECT id FROM (SELECT * FROM all_instructions ORDER BY -id) source ORDER BY id FOR UPDATE
+FETCH pending
+SAVEPOINT attempt
+UPDATE instructions SET is_settled = is_settled WHERE id = 2
+ROLLBACK TO attempt
+SELECT id FROM instructions WHERE id = 2 FOR UPDATE
+UPDATE instructions SET is_settled = is_settled WHERE id = 3
+FETCH pending
+unsupported: FETCH pending
+ROLLBACK
+-- A volatile function in a cursor misses no write of its transaction.
+CREATE TABLE balances (id int PRIMARY KEY, amount int) PARTITION BY RANGE (id)
+CREATE TABLE low_balances PARTITION OF balances FOR VALUES FROM (0) TO (100)
+INSERT INTO balances SELECT n, 100 FROM generate_series(1, 5) n
+CREATE FUNCTION get_stable_amount(n int) RETURNS int STABLE LANGUAGE sql AS 'SELECT amount FROM balances WHERE id = n'
+CREATE FUNCTION get_amount(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN get_stable_amount(n); END'
+CREATE FUNCTION list_amounts() RETURNS SETOF int LANGUAGE sql AS 'SELECT amount FROM balances'
+BEGIN
+DECLARE amounts CURSOR FOR SELECT get_amount(id) FROM instructions ORDER BY id
+DECLARE stable_amounts CURSOR FOR SELECT get_stable_amount(id) FROM instructions ORDER BY id
+DECLARE listed_amounts CURSOR FOR SELECT * FROM list_amounts()
+FETCH amounts
+FETCH listed_amounts
+UPDATE instructions SET is_settled = true WHERE id = 1
+FETCH amounts
+SAVEPOINT attempt
+UPDATE balances SET amount = 1
+ROLLBACK TO attempt
+FETCH amounts
+UPDATE balances SET amount = 0
+FETCH ALL stable_amounts
+FETCH ALL listed_amounts
+SAVEPOINT attempt
+unsupported: FETCH amounts
+ROLLBACK TO attempt
+COMMIT
+BEGIN
+UPDATE balances SET amount = 1 WHERE id = 1
+DECLARE funded CURSOR FOR SELECT id FROM instructions WHERE get_amount(id) > 0
+FETCH funded
+UPDATE low_balances SET amount = 1 WHERE id = 5
+unsupported: FETCH funded
+ROLLBACK
+BEGIN
+DECLARE amounts CURSOR FOR SELECT get_amount(id) FROM instructions
+TRUNCATE balances
+unsupported: FETCH amounts
+ROLLBACK
+SELECT * FROM balances ORDER BY id

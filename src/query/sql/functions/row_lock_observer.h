@@ -45,6 +45,8 @@ class RowLockObserver {
   // `tree` is that of a unique index or of the table. A new primary key has only its row lock.
   virtual void record_unique_key(const Table& table, const TreeId& tree, ByteSpan key,
                                  UniqueKeyAccess access) = 0;
+  // A statement below a VOLATILE function reads `table`, and must see all earlier writes of its transaction.
+  virtual void record_volatile_read(const Table& /*table*/) {}
 };
 
 }  // namespace redoguard::sql

@@ -2,6 +2,7 @@
 
 // The arguments of RAISE DEBUG and RAISE LOG, whose values nobody sees.
 
+#include "common/protocol/run_context.h"
 #include "query/sql/routine/function_record.h"
 
 namespace redoguard::sql {

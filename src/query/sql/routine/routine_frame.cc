@@ -141,6 +141,14 @@ void check_referential_actions(const Execution& caller, const PlanBody& body) {
   }
 }
 
+// `caller` is running a statement of a function.
+bool is_inside_volatile_function(const Execution& caller) {
+  for (const Execution* execution = &caller; execution != nullptr; execution = execution->caller) {
+    if (!execution->is_calling_stable_function) return true;
+  }
+  return false;
+}
+
 // `plan` is a statement of a function that `caller` has called.
 void check_visibility(const Execution& caller, const Plan& plan, bool is_volatile) {
   check_referential_actions(caller, *plan.body);
@@ -377,6 +385,10 @@ uint64_t RoutineFrame::run_sql(const PreparedSql& prepared, RowVisitor visit_row
       ++execution->query->nested_write_count;
   }
   caller_.is_calling_stable_function = !function_.record.is_volatile;
+  if (context.lock_observer != nullptr && is_inside_volatile_function(caller_)) {
+    for (const PlanTable& used : prepared.plan->body->tables)
+      context.lock_observer->record_volatile_read(*used.table);
+  }
   VisitingSink sink(visit_row);
   return caller_.query->get_nested_executor().execute_nested_plan(
       caller_, function_.record.definer_id.value_or(caller_.role_id), *prepared.plan, prepared.parameters,
