@@ -3,6 +3,16 @@
 import pytest
 
 CASES = {
+    "CREATE TABLE AS refuses the NULL of an outer join for a NOT NULL domain": [
+        "CREATE DOMAIN required AS int NOT NULL",
+        "CREATE TABLE codes (code required)",
+        "CREATE TABLE joined AS SELECT code FROM (VALUES (1)) v LEFT JOIN codes ON false",
+    ],
+    "ON CONFLICT matches no partial index with a wider range": [
+        "CREATE TABLE orders (id int, amount int)",
+        "CREATE UNIQUE INDEX ON orders (id) WHERE amount > 0",
+        "INSERT INTO orders VALUES (1, 9) ON CONFLICT (id) WHERE amount > 5 DO NOTHING",
+    ],
     "clock_timestamp does not advance during a statement": [
         "SELECT count(DISTINCT clock_timestamp()) > 1 FROM generate_series(1, 10000)",
     ],
@@ -13,10 +23,11 @@ CASES = {
         "ROLLBACK TO before_setval",
         "SELECT nextval('ids')",
     ],
-    "CREATE TABLE AS replaces a domain by its base type": [
+    "CREATE TABLE AS loses the domains of the row that a function returns": [
         "CREATE DOMAIN positive AS int CHECK (VALUE > 0)",
         "CREATE TABLE limits (amount positive)",
-        "CREATE TABLE new_limits AS SELECT * FROM limits",
+        "CREATE FUNCTION list_limits() RETURNS SETOF limits LANGUAGE sql AS 'SELECT * FROM limits'",
+        "CREATE TABLE new_limits AS SELECT * FROM list_limits()",
         "INSERT INTO new_limits VALUES (-5)",
     ],
     "a FOR loop that is left early takes sequence values for all rows": [

@@ -1,5 +1,6 @@
 -- The clock and the time of the statement advance inside a transaction, and its commit keeps what it has shown.
-SELECT statement_timestamp() = now(), clock_timestamp() >= now()
+-- The extended protocol gives each message its own time in PostgreSQL, so the first and the last line are one Query.
+SELECT 1; SELECT statement_timestamp() = now(), clock_timestamp() >= now()
 CREATE TABLE events (id int PRIMARY KEY, created_at timestamptz DEFAULT clock_timestamp() CHECK (created_at <= clock_timestamp()))
 CREATE FUNCTION add_event(id int) RETURNS bool LANGUAGE sql AS 'INSERT INTO events VALUES (id) RETURNING created_at > now()'
 BEGIN
@@ -15,4 +16,4 @@ BEGIN
 INSERT INTO events VALUES (5, now())
 INSERT INTO events VALUES (6); COMMIT
 SELECT id, rank() OVER (ORDER BY created_at) FROM events
-SELECT statement_timestamp() = now()
+SELECT 1; SELECT statement_timestamp() = now()

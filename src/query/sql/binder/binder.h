@@ -2,6 +2,8 @@
 
 // Turns the expressions of one statement's parse tree into typed expressions. Throws SqlError.
 
+#include <map>
+
 #include "query/sql/functions/coercion.h"
 #include "query/sql/parser/parse_tree.h"
 #include "query/sql/table/table.h"
@@ -12,7 +14,12 @@ struct NamedExpression {
   std::string name;
   Expression expression;
   bool is_hidden = false;  // Only a reference by name finds it.
+  DomainName domain;
 };
+
+// The domain of a construct that returns one of two values. One without a name stands for a value that may
+// have any domain, such as a field of a record.
+[[nodiscard]] DomainName merge_domains(const DomainName& first, const DomainName& second);
 
 // OLD or NEW of a trigger, or a record variable.
 struct WholeRow {
@@ -44,6 +51,11 @@ class Binder {
   [[nodiscard]] bool assigns_sequences() const { return coercer_.assigns_sequences; }
   [[nodiscard]] size_t get_bound_size() const { return bound_size_; }
 
+  // With tables, a subscript of jsonb means `->`, on which the definitions of earlier releases depend. This
+  // gives it the meaning that it has in a query.
+  bool has_query_subscripts = false;
+  size_t operator_subscript_count = 0;  // Of those for which that makes a difference.
+
  protected:
   virtual Expression bind_node(const Node& node);
   // These two add the conversions of the catalog's types, which Binder sees as their base types.
@@ -63,7 +75,11 @@ class Binder {
   void add_bound_size(size_t size);
   [[nodiscard]] Expression copy_expression(const Expression& expression);
 
+  // Of a node that has just been bound.
+  [[nodiscard]] DomainName find_domain(const Node& node) const;
+
   TypeCoercer coercer_;
+  std::map<const Node*, QualifiedName> node_domains_;  // Of the nodes that do not get theirs from an operand.
   std::string_view clause_;
 
  private:
@@ -77,7 +93,7 @@ class Binder {
   const VisibleTable& get_visible_table(std::string_view name) const;
   Expression bind_column(NodeList fields);
   Expression bind_subscripts(const PgQuery__AIndirection& node);
-  Expression bind_cast(const PgQuery__TypeCast& node);
+  Expression bind_cast(const Node& cast);
   // A cast of the whole constructor gives `element_type`.
   Expression bind_array(const PgQuery__AArrayExpr& node, std::optional<Type> element_type);
   Expression bind_operator(const PgQuery__AExpr& node);

@@ -89,7 +89,7 @@ Expression Binder::bind_node(const Node& node) {
     case PG_QUERY__NODE__NODE_COLUMN_REF:
       return bind_column({node.column_ref->fields, node.column_ref->n_fields});
     case PG_QUERY__NODE__NODE_TYPE_CAST:
-      return bind_cast(*node.type_cast);
+      return bind_cast(node);
     case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
       check_collation({node.collate_clause->collname, node.collate_clause->n_collname});
       return bind_node(*node.collate_clause->arg);
@@ -156,7 +156,8 @@ Expression Binder::bind_array(const PgQuery__AArrayExpr& node, std::optional<Typ
                         type.id);
 }
 
-Expression Binder::bind_cast(const PgQuery__TypeCast& node) {
+Expression Binder::bind_cast(const Node& cast) {
+  const PgQuery__TypeCast& node = *cast.type_cast;
   const auto [type, user_type] = resolve_type_name(*node.type_name, coercer_.objects);
   require_base_type(type.id);
   const bool is_domain = user_type && user_type->name.kind == ObjectKind::kDomain;
@@ -167,6 +168,7 @@ Expression Binder::bind_cast(const PgQuery__TypeCast& node) {
           ? bind_array(*node.arg->a_array_expr, Type{get_element_type(type.id), type.modifier})
           : coercer_.coerce_expression(bind_node(*node.arg), type, CastContext::kExplicit);
   if (!is_domain) return result;
+  node_domains_[&cast] = user_type->name.name;
   result = make_domain_cast(*user_type, std::move(result));
   add_bound_size(measure_expression(result));
   return result;
@@ -178,8 +180,9 @@ Expression Binder::bind_subscripts(const PgQuery__AIndirection& node) {
     if (selector->node_case != PG_QUERY__NODE__NODE_A_INDICES) throw_unsupported("a field selection");
     const PgQuery__AIndices& indices = *selector->a_indices;
     if (result.type.id == TypeId::kJsonb && indices.is_slice == 0) {
-      // Stored index entries and checks depend on the operator, which differs only for a numeric key.
-      if (!tables_.empty() || is_object_key(*indices.uidx)) {
+      if (const bool is_key = is_object_key(*indices.uidx);
+          is_key || (!tables_.empty() && !has_query_subscripts)) {
+        operator_subscript_count += is_key ? 0 : 1;
         result = bind_binary_operator("->", std::move(result), *indices.uidx);
       } else {
         Expression key = convert_to_path_key(coercer_, bind_node(*indices.uidx));

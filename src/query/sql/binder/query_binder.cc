@@ -191,7 +191,8 @@ void QueryBinder::append_star(const PgQuery__ColumnRef& star, std::vector<NamedE
   for (const VisibleRelation& relation : relations) {
     if (relation.needs_qualifier && star.n_fields == 1) continue;
     for (const NamedExpression& column : relation.columns) {
-      if (!column.is_hidden) targets.push_back({column.name, use_column(column.expression)});
+      if (!column.is_hidden)
+        targets.push_back({column.name, use_column(column.expression), false, column.domain});
     }
   }
 }
@@ -212,7 +213,7 @@ std::vector<NamedExpression> QueryBinder::bind_targets(NodeList targets, std::st
       std::string name = *target.name != '\0' ? target.name
                          : is_scalar_subquery ? subqueries[expression.integer].query.names[0]
                                               : derive_column_name(*target.val);
-      results.push_back({std::move(name), std::move(expression)});
+      results.push_back({std::move(name), std::move(expression), false, find_domain(*target.val)});
     }
     check_target_count(results.size());
   }
@@ -222,6 +223,7 @@ std::vector<NamedExpression> QueryBinder::bind_targets(NodeList targets, std::st
 void QueryBinder::set_targets(std::vector<NamedExpression> targets) {
   for (NamedExpression& target : targets) {
     scope_->query_.names.push_back(std::move(target.name));
+    scope_->query_.domains.push_back(std::move(target.domain));
     scope_->query_.targets.push_back(std::move(target.expression));
   }
 }

@@ -113,8 +113,8 @@ class QueryBinder final : public CatalogBinder {
   // In query_binder_stored.cc. For a statement of a routine; `bindings` must outlive the binder.
   void set_routine_bindings(const RoutineBindings& bindings);
   [[nodiscard]] bool is_in_routine() const { return routine_bindings_ != nullptr; }
-  // Gives the result column with `index` the type that its consumer needs.
-  void convert_result(size_t index, Expression& result);
+  // Gives the result column with `index`, which has `domain`, the type that its consumer needs.
+  void convert_result(size_t index, Expression& result, const DomainName& domain);
   // Returns its index in `functions`.
   size_t add_function(std::string name, FunctionRecord record);
   [[nodiscard]] StoredFunction compile_trigger(const Trigger& trigger);
@@ -167,7 +167,9 @@ class QueryBinder final : public CatalogBinder {
   void bind_with_item(const PgQuery__CommonTableExpr& node, bool is_recursive);
   Source bind_source(const Node& node);
   void finish_source(Source& source, Position start);
-  void add_columns(Source& source, std::span<const std::string> names, std::span<const Type> types);
+  // `domains` may be shorter.
+  void add_columns(Source& source, std::span<const std::string> names, std::span<const Type> types,
+                   std::span<const DomainName> domains = {});
   void apply_alias(const PgQuery__Alias& alias, size_t first_relation_index);
   void check_relation_names() const;
   [[gnu::noinline]] void bind_relation(const PgQuery__RangeVar& node, Source& source);
@@ -193,8 +195,8 @@ class QueryBinder final : public CatalogBinder {
   [[nodiscard]] const VisibleRelation* find_relation(NodeList qualifier) const;
   [[nodiscard]] static const NamedExpression* find_column(std::span<const VisibleRelation> relations,
                                                           std::string_view name, bool is_qualified = false);
-  [[gnu::noinline]] Expression bind_column_reference(NodeList fields);
-  [[gnu::noinline]] Expression bind_subquery(const PgQuery__SubLink& node);
+  [[gnu::noinline]] Expression bind_column_reference(const Node& node);
+  [[gnu::noinline]] Expression bind_subquery(const Node& link);
   Expression make_subquery(Subquery subquery, Type type, std::vector<Expression> operands);
   Expression make_quantified_comparison(const PgQuery__SubLink& node, Query query);
   [[gnu::noinline]] Expression bind_row_operator(const PgQuery__AExpr& node);
@@ -220,14 +222,17 @@ class QueryBinder final : public CatalogBinder {
   // In query_binder_stored.cc.
   void bind_stored_relation(const PgQuery__RangeVar& node, Source& source);
   [[gnu::noinline]] void bind_view(const QualifiedName& name, Source& source);
-  Expression bind_routine_parameter(size_t index);
+  // `node` is its reference, if there is one.
+  Expression bind_routine_parameter(size_t index, const Node* node = nullptr);
+  [[nodiscard]] static DomainName find_result_domain(const FunctionRecord& record, size_t index);
   std::optional<WholeRow> find_whole_row(std::string_view name) override;
   [[nodiscard]] std::optional<size_t> find_routine_parameter(NodeList fields) const;
+  void convert_routine_result(Type type, Expression& result);
   // If `parameter` has a domain, gives it the modifier of that domain, which it returns.
   std::optional<CatalogObject> use_parameter_type(FunctionParameter& parameter);
   // Adds the constraints of the domain of `parameter`, if any, to `value`, which is still evaluated once.
-  // With `allows_null`, they do not apply to NULL.
-  Expression check_domain(FunctionParameter parameter, Expression value, bool allows_null);
+  // A value of that domain, which is then `source_domain`, can be NULL after an outer join.
+  Expression check_domain(FunctionParameter parameter, Expression value, const DomainName& source_domain);
   // These two return nothing, and bind nothing, unless the function is stored.
   [[gnu::noinline]] std::optional<Expression> bind_stored_call(const PgQuery__FuncCall& node);
   [[gnu::noinline]] Expression bind_advisory_lock(const PgQuery__FuncCall& node, size_t function_index);

@@ -34,11 +34,12 @@ void discard_unused_targets(Query& query) {
 }  // namespace
 
 Expression QueryBinder::bind_typed_node(const Node& node) {
+  node_domains_.erase(&node);  // A node of an earlier view can have had its address.
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_COLUMN_REF:
-      return bind_column_reference({node.column_ref->fields, node.column_ref->n_fields});
+      return bind_column_reference(node);
     case PG_QUERY__NODE__NODE_SUB_LINK:
-      return bind_subquery(*node.sub_link);
+      return bind_subquery(node);
     case PG_QUERY__NODE__NODE_FUNC_CALL:
       return bind_call(node);
     case PG_QUERY__NODE__NODE_GROUPING_FUNC:
@@ -49,7 +50,7 @@ Expression QueryBinder::bind_typed_node(const Node& node) {
     case PG_QUERY__NODE__NODE_PARAM_REF:
       if (const size_t index = node.param_ref->number - 1;
           is_in_routine() && index < routine_bindings_->parameters.size())
-        return bind_routine_parameter(index);
+        return bind_routine_parameter(index, &node);
       break;
     default:
       break;
@@ -105,7 +106,8 @@ const NamedExpression* QueryBinder::find_column(std::span<const VisibleRelation>
   return found;
 }
 
-Expression QueryBinder::bind_column_reference(NodeList fields) {
+Expression QueryBinder::bind_column_reference(const Node& node) {
+  const NodeList fields(node.column_ref->fields, node.column_ref->n_fields);
   if (fields.back()->node_case == PG_QUERY__NODE__NODE_A_STAR) throw_unsupported("a whole-row reference");
   const std::string_view name = get_string(*fields.back());
   const NamedExpression* column = nullptr;
@@ -114,7 +116,7 @@ Expression QueryBinder::bind_column_reference(NodeList fields) {
   if (has_relation) {
     const std::string_view relation_name = get_string(*fields[fields.size() - 2]);
     const VisibleRelation* relation = find_relation(fields.first(fields.size() - 1));
-    if (relation == nullptr && parameter_index) return bind_routine_parameter(*parameter_index);
+    if (relation == nullptr && parameter_index) return bind_routine_parameter(*parameter_index, &node);
     if (relation == nullptr)
       throw_error(sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"", relation_name);
     column = find_column({relation, 1}, name, true);
@@ -129,7 +131,7 @@ Expression QueryBinder::bind_column_reference(NodeList fields) {
     const VisibleRelation* relation = find_relation(name);
     if (relation != nullptr && relation->is_scalar) column = relation->columns.data();
   }
-  if (parameter_index && column == nullptr) return bind_routine_parameter(*parameter_index);
+  if (parameter_index && column == nullptr) return bind_routine_parameter(*parameter_index, &node);
   if (parameter_index && !routine_bindings_->prefers_columns &&
       routine_bindings_->parameters[*parameter_index].type.id != TypeId::kUnknown)
     throw_error(sqlstate::kAmbiguousColumn,
@@ -139,6 +141,7 @@ Expression QueryBinder::bind_column_reference(NodeList fields) {
     if (has_relation && is_system_column(name)) throw_unsupported(fmt::format("the system column {}", name));
     throw_error(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", name);
   }
+  if (column->domain) node_domains_[&node] = *column->domain;
   return use_column(column->expression);
 }
 
@@ -157,11 +160,19 @@ Expression QueryBinder::make_subquery(Subquery subquery, Type type, std::vector<
   return result;
 }
 
-Expression QueryBinder::bind_subquery(const PgQuery__SubLink& node) {
+Expression QueryBinder::bind_subquery(const Node& link) {
+  const PgQuery__SubLink& node = *link.sub_link;
+  const auto record_domain = [&](const Expression& result) {
+    if (node.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK) return;
+    if (const DomainName& domain = subqueries[result.integer].query.domains[0])
+      node_domains_[&link] = *domain;
+  };
   const bool can_be_repeated =
       scope_->allowed_.has_aggregates || clause_ == "GROUP BY" || clause_ == "an aggregate";
   for (const auto& [earlier_node, result] : scope_->subqueries_) {
-    if (can_be_repeated && are_same_trees(earlier_node->base, node.base)) return use_column(result);
+    if (!can_be_repeated || !are_same_trees(earlier_node->base, node.base)) continue;
+    record_domain(result);
+    return use_column(result);
   }
   const size_t volatile_count = volatile_count_;
   Subquery subquery{.query = bind_query(*node.subselect->select_stmt)};
@@ -183,6 +194,7 @@ Expression QueryBinder::bind_subquery(const PgQuery__SubLink& node) {
     if (is_array) type.id = get_array_type(type.id);
     result = make_subquery(std::move(subquery), type, {});
   }
+  record_domain(result);
   if (can_be_repeated && volatile_count == volatile_count_) scope_->subqueries_.emplace_back(&node, result);
   return result;
 }

@@ -116,10 +116,9 @@ Expression QueryBinder::bind_call(const Node& node) {
     const FunctionRecord& record = functions[stored_call->integer].record;
     if (record.returns_set || record.results.size() > 1)
       throw_unsupported(fmt::format("the function {}, which returns a set or a row, outside FROM", name));
-    // NULL can stand for a missing row or a skipped call, which PostgreSQL does not convert to the domain.
-    const bool allows_null = record.language == "sql" || record.is_strict;
-    return record.results.empty() ? std::move(*stored_call)
-                                  : check_domain(record.results[0], std::move(*stored_call), allows_null);
+    if (DomainName domain = record.results.empty() ? std::nullopt : find_result_domain(record, 0))
+      node_domains_[&node] = std::move(*domain);
+    return std::move(*stored_call);
   }
   if (const std::optional<size_t> index = find_advisory_lock_function(call))
     return bind_advisory_lock(call, *index);

@@ -65,6 +65,7 @@ bool is_same_union(const PgQuery__SelectStmt& node, const PgQuery__SelectStmt& b
 
 void set_item_columns(const Query& query, WithItem& item) {
   item.column_names = query.names;
+  item.column_domains = query.domains;
   item.column_types.clear();
   for (size_t index = 0; index < query.names.size(); ++index)
     item.column_types.push_back(query.targets[index].type);
@@ -174,15 +175,16 @@ void QueryBinder::finish_source(Source& source, Position start) {
   source.is_volatile = volatile_count_ > start.volatile_count;
 }
 
-void QueryBinder::add_columns(Source& source, std::span<const std::string> names,
-                              std::span<const Type> types) {
+void QueryBinder::add_columns(Source& source, std::span<const std::string> names, std::span<const Type> types,
+                              std::span<const DomainName> domains) {
   source.columns = allocate_registers(names.size());
   VisibleRelation& relation = scope_->relations_.emplace_back(VisibleRelation{source.name});
   for (size_t position = 0; position < names.size(); ++position) {
     const size_t index = source.columns.begin + position;
     add_bound_size(sizeof(NamedExpression) + sizeof(RegisterOrigin));
-    relation.columns.push_back(
-        {names[position], make_reference(ExpressionKind::kColumn, types[position], index)});
+    relation.columns.push_back({names[position],
+                                make_reference(ExpressionKind::kColumn, types[position], index), false,
+                                position < domains.size() ? domains[position] : std::nullopt});
     origins_[index] = {types[position].id, source.name + (source.name.empty() ? "" : ".") + names[position]};
   }
 }
@@ -211,11 +213,13 @@ void QueryBinder::add_table_source(Source& source, std::string name) {
   source.name = source.table->name;
   std::vector<std::string> names;
   std::vector<Type> types;
+  std::vector<DomainName> domains;
   for (const Column& column : source.table->columns) {
     names.push_back(column.name);
     types.push_back(column.type);
+    domains.push_back(column.domain);
   }
-  add_columns(source, names, types);
+  add_columns(source, names, types, domains);
   if (!source.table->is_replication_view)
     access.add_source(make_securable(*source.table), source.columns.begin, std::move(names));
   VisibleRelation& relation = scope_->relations_.back();
@@ -261,7 +265,7 @@ void QueryBinder::bind_with_reference(VisibleWithItem& visible, Source& source) 
   }
   std::vector<std::string> names = item.column_names;
   std::copy_n(item.aliases.begin(), std::min(item.aliases.size(), names.size()), names.begin());
-  add_columns(source, names, item.column_types);
+  add_columns(source, names, item.column_types, item.column_domains);
 }
 
 void QueryBinder::bind_system_relation(const PgQuery__RangeVar& node, Source& source) {
@@ -304,7 +308,7 @@ void QueryBinder::add_query_columns(Source& source) {
     resolve_untyped(query.targets[index]);
     types.push_back(row.emplace_back(query.make_output(index)).type);
   }
-  add_columns(source, query.names, types);
+  add_columns(source, query.names, types, query.domains);
 }
 
 void QueryBinder::bind_function_source(const PgQuery__RangeFunction& node, Source& source) {
@@ -442,13 +446,14 @@ void QueryBinder::merge_join_columns(const PgQuery__JoinExpr& node, size_t left_
                            ? make_operation(ExpressionKind::kCoalesce, type, std::move(values), type.id)
                            : std::move(values[uses_right_side ? 1 : 0]);
     value.type = type;
-    merged.columns.push_back({name, std::move(value)});
+    merged.columns.push_back(
+        {name, std::move(value), false, merge_domains(columns[0]->domain, columns[1]->domain)});
   }
   for (VisibleRelation& relation : relations) {
     if (std::exchange(relation.needs_qualifier, true)) continue;
     for (const NamedExpression& column : relation.columns) {
       if (!column.is_hidden && !merged_columns.contains(&column))
-        merged.columns.push_back({column.name, copy_expression(column.expression)});
+        merged.columns.push_back({column.name, copy_expression(column.expression), false, column.domain});
     }
   }
   scope_->relations_.push_back(std::move(merged));
@@ -469,11 +474,15 @@ void QueryBinder::bind_values(NodeList rows, Source& source) {
   const size_t column_count = rows[0]->list->n_items;
   check_target_count(column_count);
   std::vector<std::vector<Expression>> columns(column_count);
+  std::vector<DomainName> domains(column_count);
   for (const Node* row : rows) {
     if (row->list->n_items != column_count)
       throw_error(sqlstate::kSyntaxError, "VALUES lists must all be the same length");
-    for (size_t index = 0; index < column_count; ++index)
+    for (size_t index = 0; index < column_count; ++index) {
       columns[index].push_back(bind_in_clause(*row->list->items[index], "VALUES", {}));
+      const DomainName domain = find_domain(*row->list->items[index]);
+      domains[index] = row == rows[0] ? domain : merge_domains(domains[index], domain);
+    }
   }
   source.rows.resize(rows.size());
   std::vector<std::string> names;
@@ -484,7 +493,7 @@ void QueryBinder::bind_values(NodeList rows, Source& source) {
     for (size_t index = 0; index < rows.size(); ++index)
       source.rows[index].push_back(std::move(values[index]));
   }
-  add_columns(source, names, types);
+  add_columns(source, names, types, domains);
 }
 
 void QueryBinder::bind_set_operation(const PgQuery__SelectStmt& node, VisibleWithItem* recursive_item,
@@ -522,7 +531,10 @@ void QueryBinder::bind_set_operation(const PgQuery__SelectStmt& node, VisibleWit
   }
   source.rows.resize(branches.size());
   std::vector<Type> types;
+  std::vector<DomainName> domains = source.queries[0].domains;
   for (size_t column = 0; column < source.queries[0].names.size(); ++column) {
+    for (const Query& query : source.queries)
+      domains[column] = merge_domains(domains[column], query.domains[column]);
     std::vector<Expression> values;
     values.reserve(source.queries.size());
     for (Query& query : source.queries)
@@ -542,7 +554,7 @@ void QueryBinder::bind_set_operation(const PgQuery__SelectStmt& node, VisibleWit
                          [&](const Expression& /*output*/) { return std::move(values[index]); }));
     }
   }
-  add_columns(source, source.queries[0].names, types);
+  add_columns(source, source.queries[0].names, types, domains);
 }
 
 }  // namespace redoguard::sql

@@ -139,14 +139,24 @@ void QueryBinder::set_routine_bindings(const RoutineBindings& bindings) {
   coercer_.add_enum_types(bindings.enum_types);
 }
 
-Expression QueryBinder::bind_routine_parameter(size_t index) {
+Expression QueryBinder::bind_routine_parameter(size_t index, const Node* node) {
   const RoutineBindings::Parameter& parameter = routine_bindings_->parameters[index];
   // The frame has no value for it.
   if (parameter.type.id == TypeId::kUnknown)
     throw_unsupported(fmt::format("using the whole record or the missing field {}", parameter.name));
   Expression value = coercer_.make_parameter(static_cast<int32_t>(index + 1));
   value.type = parameter.type;
+  if (node != nullptr && parameter.may_have_domain) node_domains_[node] = {};
   return value;
+}
+
+DomainName QueryBinder::find_result_domain(const FunctionRecord& record, size_t index) {
+  const FunctionParameter& result = record.results[index];
+  if (get_element_type(result.get_type().id) == TypeId::kEnum) return std::nullopt;
+  // The row of a table has only the base types of its columns.
+  const bool is_table_row =
+      !result.name.empty() && std::ranges::none_of(record.parameters, &FunctionParameter::is_output);
+  return is_table_row ? QualifiedName() : result.user_type;
 }
 
 std::optional<WholeRow> QueryBinder::find_whole_row(std::string_view name) {
@@ -159,7 +169,7 @@ std::optional<WholeRow> QueryBinder::find_whole_row(std::string_view name) {
   size_t index = record->first_index;
   WholeRow row{bind_routine_parameter(index++)};
   for (const std::string& field_name : record->field_names)
-    row.fields.push_back({field_name, bind_routine_parameter(index++)});
+    row.fields.push_back({field_name, bind_routine_parameter(index++), false, QualifiedName()});
   return row;
 }
 
@@ -171,10 +181,18 @@ std::optional<size_t> QueryBinder::find_routine_parameter(NodeList fields) const
   return found == parameters.end() ? std::nullopt : std::optional<size_t>(found - parameters.begin());
 }
 
-void QueryBinder::convert_result(size_t index, Expression& result) {
-  if (routine_bindings_ == nullptr || index >= routine_bindings_->result_types.size())
-    return resolve_result_type(result);
-  const Type type = routine_bindings_->result_types[index];
+void QueryBinder::convert_result(size_t index, Expression& result, const DomainName& domain) {
+  if (routine_bindings_ != nullptr && index < routine_bindings_->result_types.size()) {
+    convert_routine_result(routine_bindings_->result_types[index], result);
+  } else {
+    resolve_result_type(result);
+  }
+  if (routine_bindings_ == nullptr || index >= routine_bindings_->function_results.size()) return;
+  const FunctionParameter& declared = routine_bindings_->function_results[index];
+  if (result.type.id == declared.get_type().id) result = check_domain(declared, std::move(result), domain);
+}
+
+void QueryBinder::convert_routine_result(Type type, Expression& result) {
   if (is_string_type(get_element_type(type.id))) adapt_for_output(result);
   if (is_integer_type(get_base_type(type.id))) result = lower_expression(std::move(result));
   // Without an assignment cast, PL/pgSQL converts through the text form.
@@ -200,7 +218,8 @@ std::optional<CatalogObject> QueryBinder::use_parameter_type(FunctionParameter& 
   return type;
 }
 
-Expression QueryBinder::check_domain(FunctionParameter parameter, Expression value, bool allows_null) {
+Expression QueryBinder::check_domain(FunctionParameter parameter, Expression value,
+                                     const DomainName& source_domain) {
   const std::optional<CatalogObject> domain = use_parameter_type(parameter);
   if (!domain) return value;
   RepeatedOperand operand([&value] { return std::move(value); });
@@ -208,7 +227,7 @@ Expression QueryBinder::check_domain(FunctionParameter parameter, Expression val
   const Expression use = operand.make_use();
   const bool is_shared = use.kind == ExpressionKind::kLetOperand;
   Expression checked = make_domain_cast(*domain, use);
-  if (allows_null && checked.kind == ExpressionKind::kCase) {
+  if (merge_domains(source_domain, parameter.user_type) && checked.kind == ExpressionKind::kCase) {
     const Type type = checked.type;
     checked = make_operation(ExpressionKind::kCase, type, {make_null_test(use), use, std::move(checked)});
   }
@@ -245,10 +264,13 @@ std::optional<Expression> QueryBinder::bind_stored_call(const PgQuery__FuncCall&
   require_only_fields(node.base, {"funcname", "args", "funcformat"});
   std::vector<Expression> arguments;
   std::vector<std::string_view> names;
+  std::vector<DomainName> domains;
   for (const Node* argument : NodeList(node.args, node.n_args)) {
     const bool is_named = argument->node_case == PG_QUERY__NODE__NODE_NAMED_ARG_EXPR;
     names.emplace_back(is_named ? argument->named_arg_expr->name : "");
-    arguments.push_back(bind_node(is_named ? *argument->named_arg_expr->arg : *argument));
+    const Node& value = is_named ? *argument->named_arg_expr->arg : *argument;
+    arguments.push_back(bind_node(value));
+    domains.push_back(find_domain(value));
   }
   const std::vector<FunctionRecord> overloads = decode_overloads(*object);
   std::vector<OverloadMatch> matches;
@@ -276,12 +298,9 @@ std::optional<Expression> QueryBinder::bind_stored_call(const PgQuery__FuncCall&
     Expression value = position < arguments.size()
                            ? std::move(arguments[position])
                            : bind_node(ParsedExpression(input->default_text).get_root());
-    // Expressions have only base types. One that already has the domain can be NULL after an outer join.
-    const bool may_have_domain = value.type.id == input->get_type().id &&
-                                 value.kind != ExpressionKind::kNull &&
-                                 (value.kind != ExpressionKind::kSlot || is_in_routine());
     value = coercer_.coerce_expression(std::move(value), input->get_type(), CastContext::kAssignment);
-    values.push_back(check_domain(*input, std::move(value), may_have_domain));
+    values.push_back(
+        check_domain(*input, std::move(value), position < domains.size() ? domains[position] : std::nullopt));
   }
   const Type type =
       record.results.empty() ? Type{TypeId::kText} : record.results.back().get_type();  // Or void.
@@ -310,7 +329,10 @@ bool QueryBinder::bind_stored_source(const PgQuery__RangeFunction& node, Source&
   source.kind = SourceKind::kStoredFunction;
   std::vector<std::string> names;
   std::vector<Type> types;
-  for (const FunctionParameter& result : functions[source.function_call->integer].record.results) {
+  std::vector<DomainName> domains;
+  const FunctionRecord& record = functions[source.function_call->integer].record;
+  for (const FunctionParameter& result : record.results) {
+    domains.push_back(find_result_domain(record, domains.size()));
     names.push_back(result.name);
     types.push_back(result.get_type());
   }
@@ -329,7 +351,7 @@ bool QueryBinder::bind_stored_source(const PgQuery__RangeFunction& node, Source&
     names.emplace_back("ordinality");
     types.push_back({TypeId::kBigint});
   }
-  add_columns(source, names, types);
+  add_columns(source, names, types, domains);
   return true;
 }
 

@@ -183,6 +183,7 @@ struct Query {
   std::vector<SetFunction> set_functions;
   std::vector<Expression> targets;  // The result columns, then the values that only the next keys need.
   std::vector<std::string> names;   // Of the result columns.
+  std::vector<DomainName> domains;  // Likewise.
   RegisterRange outputs;            // Gets `targets`.
   std::vector<SortKey> sort_keys;   // These two are references to `outputs`.
   std::vector<SortKey> distinct_keys;
@@ -199,6 +200,7 @@ struct WithItem {
   std::vector<std::string> aliases;  // They replace the first of `column_names`.
   std::vector<std::string> column_names;
   std::vector<Type> column_types;
+  std::vector<DomainName> column_domains;
   std::optional<Query> query;
   std::optional<size_t> write_index;  // Instead of `query`, in PlanBody::writes.
   bool returns_rows = true;

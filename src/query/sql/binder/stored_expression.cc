@@ -10,6 +10,7 @@
 #include "query/sql/functions/operators.h"
 #include "query/sql/functions/pattern_comparison.h"
 #include "query/sql/parser/expression_text.h"
+#include "query/sql/parser/subscript_replacer.h"
 #include "query/sql/types/array.h"
 #include "query/sql/types/record_codec.h"
 
@@ -70,7 +71,8 @@ void convert_literals(Expression& expression, const ExpressionEnvironment& envir
 }
 
 Expression bind_definition_text(const Table& table, std::string_view text, ExpressionUse use,
-                                const ExpressionEnvironment& environment) {
+                                const ExpressionEnvironment& environment,
+                                size_t* operator_subscript_count = nullptr) {
   constexpr std::array<std::string_view, 7> kClauses{"CHECK",
                                                      "DEFAULT",
                                                      "column generation expressions",
@@ -89,6 +91,7 @@ Expression bind_definition_text(const Table& table, std::string_view text, Expre
       is_trigger_condition || use.kind == ExpressionUse::kCheck || use.kind == ExpressionUse::kIndexCondition;
   Expression expression = is_condition ? binder.bind_condition(parsed.get_root(), clause)
                                        : binder.bind_expression(parsed.get_root(), clause);
+  if (operator_subscript_count != nullptr) *operator_subscript_count = binder.operator_subscript_count;
   if (use.kind == ExpressionUse::kDefault && contains_kind(expression, ExpressionKind::kColumn))
     throw_unsupported("a column reference in DEFAULT");
   if (use.column != nullptr) expression = binder.coerce_for_assignment(std::move(expression), *use.column);
@@ -104,6 +107,34 @@ Expression bind_definition_text(const Table& table, std::string_view text, Expre
     throw_error(sqlstate::kInvalidObjectDefinition, "functions in {} must be marked IMMUTABLE", clause);
   }
   return expression;
+}
+
+// In stored text a subscript of jsonb means `->`, so a new definition spells out what it means in a query.
+// Only binding tells which brackets are such subscripts.
+std::string replace_jsonb_subscripts(const Table& table, std::string text, ExpressionUse use,
+                                     const ExpressionEnvironment& environment) {
+  if (text.find('[') == std::string::npos) return text;
+  const auto count_subscripts = [&](std::string_view trial) {
+    size_t count = 0;
+    bind_definition_text(table, trial, use, environment, &count);
+    return count;
+  };
+  size_t remaining_count = count_subscripts(text);
+  for (size_t bracket_index = 0; remaining_count > 0;) {
+    std::optional<std::string> trial = replace_subscript(text, bracket_index);
+    if (!trial) throw_unsupported("this subscript of jsonb in a definition");
+    try {
+      if (const size_t count = count_subscripts(*trial); count < remaining_count) {
+        remaining_count = count;
+        text = std::move(*trial);
+        continue;
+      }
+    } catch (const SqlError& error) {
+      if (!error.is_data_dependent()) throw;
+    }
+    ++bracket_index;
+  }
+  return text;
 }
 
 void substitute_value(Expression& expression, const Expression& value) {
@@ -164,7 +195,9 @@ std::string describe_definition(const Table& table, ExpressionUse use) {
 Expression store_expression(const Table& table, std::string_view text, ExpressionUse use,
                             const ExpressionEnvironment& environment, StoredExpression& stored) {
   // Only stored definitions are bound without a catalog, such as the statements of formats 1 and 2.
-  return bind_and_store_text(table, text, use, environment, environment.objects == nullptr, stored);
+  if (environment.objects == nullptr) return bind_and_store_text(table, text, use, environment, true, stored);
+  return bind_and_store_text(table, replace_jsonb_subscripts(table, std::string(text), use, environment), use,
+                             environment, false, stored);
 }
 
 void rebind_expression(const Table& table, ExpressionUse use, const ExpressionEnvironment& environment,

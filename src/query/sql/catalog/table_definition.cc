@@ -220,6 +220,8 @@ Table build_columns(const TableDefinition& definition) {
       table.enum_types.push_back(decode_record<EnumType>(column.user_type->definition));
       table.memory_size += 2 * column.user_type->definition.size();
     }
+    if (column.user_type && column.user_type->name.kind == ObjectKind::kDomain)
+      table.columns.back().domain = column.user_type->name.name;
     table.added_column_count += column.initial_value.empty() ? 0 : 1;
     table.memory_size += sizeof(Column) + column.initial_value.size();
   }

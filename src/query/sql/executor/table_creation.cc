@@ -29,8 +29,13 @@ const Table* create_result_table(Execution& execution) {
   const bool exists = statement.catalog.is_relation_name_used(name);
   std::vector<std::string> columns;
   columns.reserve(created.columns.size());
-  for (const ResultColumn& column : created.columns)
-    columns.push_back(format_identifier(column.name) + ' ' + format_column_type(store, column.type));
+  for (const ResultColumn& column : created.columns) {
+    const DomainName& domain = execution.body.result_domains[columns.size()];
+    columns.push_back(format_identifier(column.name) + ' ' +
+                      (domain && !domain->name.empty()
+                           ? format_identifier(domain->schema) + '.' + format_identifier(domain->name)
+                           : format_column_type(store, column.type)));
+  }
   execute_schema_statement(
       store,
       fmt::format("CREATE TABLE {} {} ({})", created.is_conditional ? "IF NOT EXISTS" : "",

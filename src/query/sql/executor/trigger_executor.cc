@@ -7,6 +7,7 @@
 #include "query/sql/executor/reference_enforcer.h"
 #include "query/sql/routine/routine_frame.h"
 #include "query/sql/types/computation.h"
+#include "query/sql/types/value_codec.h"
 #include "query/tree/annotation.h"
 
 namespace redoguard::sql {

@@ -159,7 +159,8 @@ struct PlanBody {
   std::shared_ptr<RoutineCache> routine_cache;  // If it can run a function, also through a trigger.
   std::string search_path_prefix;  // For `created_table`, and the triggers of referential actions.
   std::optional<CreatedTable> created_table;
-  std::vector<EnumType> enum_types;  // Those that it may pass to a routine, or return to one.
+  std::vector<DomainName> result_domains;  // Only of a SELECT, one for each column.
+  std::vector<EnumType> enum_types;        // Those that it may pass to a routine, or return to one.
   bool is_anonymous_block = false;
   bool has_stable_reader = false;  // It calls a function that is not volatile and may read a table.
   // A function has gained an effect since the session classified the statement.

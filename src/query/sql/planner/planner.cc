@@ -101,6 +101,7 @@ void Planner::bind_with_write(const Node& node, WithItem& item) {
     binder.resolve_untyped(column.expression);
     item.column_names.push_back(column.name);
     item.column_types.push_back(column.expression.type);
+    item.column_domains.push_back(column.domain);
     target.returning.push_back(std::move(column.expression));
   }
   item.returns_rows = target.returns_rows;
@@ -113,7 +114,7 @@ std::vector<Expression> Planner::set_result_columns(std::vector<NamedExpression>
   plan.returns_rows = true;
   std::vector<Expression> expressions;
   for (NamedExpression& target : targets) {
-    binder.convert_result(expressions.size(), target.expression);
+    binder.convert_result(expressions.size(), target.expression, target.domain);
     plan.columns.push_back({std::move(target.name), target.expression.type});
     expressions.push_back(std::move(target.expression));
   }

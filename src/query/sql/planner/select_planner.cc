@@ -17,7 +17,7 @@ Query convert_results(QueryBinder& binder, Query query) {
   bool has_conversion = false;
   for (size_t index = 0; index < query.names.size(); ++index) {
     Expression& result = results.emplace_back(binder.convert_output(query, index, [&](Expression output) {
-      binder.convert_result(index, output);
+      binder.convert_result(index, output, query.domains[index]);
       return output;
     }));
     has_conversion |=
@@ -42,7 +42,9 @@ Query convert_results(QueryBinder& binder, Query query) {
 }  // namespace
 
 void plan_select(Planner& planner, const PgQuery__SelectStmt& node) {
-  Query query = convert_results(planner.binder, planner.binder.bind_query(node));
+  Query query = planner.binder.bind_query(node);
+  planner.body.result_domains = query.domains;
+  query = convert_results(planner.binder, std::move(query));
   plan_statement_query(planner, query);
 }
 

@@ -166,7 +166,7 @@ Expression select_guarded_arbiter(const Expression& condition, std::span<const I
 // `target` is nullptr for all keys. A pending index is no arbiter, or a row could be skipped because of a
 // constraint whose build then fails. Returns BoundWrite::arbiter_guard.
 std::optional<Expression> select_arbiters(const Table& table, const PgQuery__InferClause* target,
-                                          InsertPlan& insert) {
+                                          bool has_query_subscripts, InsertPlan& insert) {
   std::string_view name;
   std::set<size_t> columns;
   std::vector<Expression> expressions;
@@ -179,6 +179,7 @@ std::optional<Expression> select_arbiters(const Table& table, const PgQuery__Inf
     Binder binder({});
     binder.add_table(table, std::string(table.get_local_name()));
     binder.add_enum_types(table);
+    binder.has_query_subscripts = has_query_subscripts;
     for (const Node* node : NodeList(target->index_elems, target->n_index_elems)) {
       const PgQuery__IndexElem& element = *node->index_elem;
       require_only_fields(element.base, {"name", "expr"});
@@ -239,7 +240,13 @@ std::optional<Expression> bind_conflict_clause(QueryBinder& binder, QueryBinder:
     scope.remove_last_relation();
   }
   insert.names_arbiter = clause.infer != nullptr;
-  return select_arbiters(table, clause.infer, insert);
+  try {
+    return select_arbiters(table, clause.infer, true, insert);
+  } catch (const SqlError& error) {
+    if (error.code != sqlstate::kInvalidColumnReference) throw;
+  }
+  // An index of an earlier release can have the other meaning of a subscript.
+  return select_arbiters(table, clause.infer, false, insert);
 }
 
 std::string get_target_name(const PgQuery__RangeVar& relation) {

@@ -74,6 +74,7 @@ struct RoutineBindings {
   struct Parameter {
     std::string name;  // Empty for one that only $n refers to.
     Type type;
+    bool may_have_domain = true;
   };
 
   // A record variable that the statement uses as a whole. The parameter with `first_index` tells whether it
@@ -89,6 +90,7 @@ struct RoutineBindings {
   std::vector<Parameter> parameters;
   std::vector<Record> records;
   std::vector<Type> result_types;  // The first results are converted to these, unless they are kUnspecified.
+  std::vector<FunctionParameter> function_results;  // The results must satisfy their domains.
   std::vector<EnumType> enum_types;
   bool prefers_columns = false;  // As in an SQL function. Otherwise a name that both have is ambiguous.
 };

@@ -208,7 +208,7 @@ RoutineFrame::RoutineFrame(Execution& caller, const StoredFunction& function,
   result.fields.reserve(function.record.results.size());
   for (const FunctionParameter& column : function.record.results) {
     result.fields.push_back({column.name, column.get_type()});
-    // The caller checks a single value.
+    // See check_returned_value for a single value.
     if (column.user_type && function.record.returns_set)
       add_domain(routine_.get_variable_index(Routine::kResult), result.fields.size() - 1, *column.user_type);
   }
@@ -253,7 +253,8 @@ RoutineField& RoutineFrame::get_field(const VariableReference& reference) {
   return *field;
 }
 
-PlanPointer RoutineFrame::make_plan(const std::string& text, RoutineBindings bindings) {
+PlanPointer RoutineFrame::make_plan(const std::string& text, RoutineBindings bindings, bool is_result) {
+  if (is_result) bindings.function_results = function_.record.results;
   bindings.prefers_columns = function_.record.language == "sql";
   cache_.merge_enum_types(caller_.body.enum_types);
   if (trigger_table_ != nullptr) cache_.merge_enum_types(trigger_table_->enum_types);
@@ -269,7 +270,8 @@ PlanPointer RoutineFrame::make_plan(const std::string& text, RoutineBindings bin
   return plan;
 }
 
-PreparedSql RoutineFrame::prepare_sql(const RoutineSql& sql, std::span<const Type> result_types) {
+PreparedSql RoutineFrame::prepare_sql(const RoutineSql& sql, std::span<const Type> result_types,
+                                      bool is_result) {
   PreparedSql prepared;
   prepared.parameters.reserve(sql.references.size());
   TypeList types;
@@ -283,7 +285,7 @@ PreparedSql RoutineFrame::prepare_sql(const RoutineSql& sql, std::span<const Typ
   std::vector<RoutineBindings::Record> records;
   if (has_whole_record) records = append_whole_records(sql, prepared, types);
   types.insert(types.end(), result_types.begin(), result_types.end());
-  prepared.plan = get_plan(sql, types, prepared.parameters.size(), std::move(records));
+  prepared.plan = get_plan(sql, types, prepared.parameters.size(), std::move(records), is_result);
   return prepared;
 }
 
@@ -312,22 +314,25 @@ std::vector<RoutineBindings::Record> RoutineFrame::append_whole_records(const Ro
 }
 
 PlanPointer RoutineFrame::get_plan(const RoutineSql& sql, std::span<const Type> types, size_t parameter_count,
-                                   std::vector<RoutineBindings::Record> records) {
+                                   std::vector<RoutineBindings::Record> records, bool is_result) {
   if (PlanPointer plan = cache_.find_plan({function_.id, sql.index}, types, records);
       plan != nullptr && is_plan_valid(*plan, *run))
     return plan;
   const std::span result_types = types.subspan(parameter_count);
   RoutineBindings bindings{.records = records, .result_types = {result_types.begin(), result_types.end()}};
-  for (size_t index = 0; index < parameter_count; ++index)
-    bindings.parameters.push_back(
-        {index < sql.references.size() ? sql.references[index].written_name : "", types[index]});
-  PlanPointer plan = make_plan(sql.text, std::move(bindings));
+  for (size_t index = 0; index < parameter_count; ++index) {
+    const bool is_named = index < sql.references.size();
+    bindings.parameters.push_back({is_named ? sql.references[index].written_name : "", types[index],
+                                   !is_named || may_have_domain(sql.references[index])});
+  }
+  PlanPointer plan = make_plan(sql.text, std::move(bindings), is_result);
   if (!run->control.is_incomplete())
     cache_.store_plan({function_.id, sql.index}, {plan, {types.begin(), types.end()}, std::move(records)});
   return plan;
 }
 
-PreparedSql RoutineFrame::prepare_dynamic_sql(const Row& values, std::span<const Type> result_types) {
+PreparedSql RoutineFrame::prepare_dynamic_sql(const Row& values, std::span<const Type> result_types,
+                                              bool is_result) {
   if (values[0].value.is_null())
     throw_error(sqlstate::kNullValueNotAllowed, "query string argument of EXECUTE is null");
   if (split_statements(scan_tokens(values[0].value.get_bytes())).size() != 1)
@@ -338,7 +343,7 @@ PreparedSql RoutineFrame::prepare_dynamic_sql(const Row& values, std::span<const
     bindings.parameters.push_back({"", field.type});
     prepared.parameters.push_back(field.value);
   }
-  prepared.plan = make_plan(std::string(values[0].value.get_bytes()), std::move(bindings));
+  prepared.plan = make_plan(std::string(values[0].value.get_bytes()), std::move(bindings), is_result);
   return prepared;
 }
 

@@ -47,10 +47,12 @@ class RoutineFrame {
   // `arguments` must outlive it.
   RoutineFrame(Execution& caller, const StoredFunction& function, std::span<const Value> arguments);
 
-  // `result_types` as in RoutineBindings.
-  [[nodiscard]] PreparedSql prepare_sql(const RoutineSql& sql, std::span<const Type> result_types = {});
+  // `result_types` as in RoutineBindings. With `is_result`, the function returns the rows of the statement.
+  [[nodiscard]] PreparedSql prepare_sql(const RoutineSql& sql, std::span<const Type> result_types = {},
+                                        bool is_result = false);
   // For EXECUTE. `values` are its text and its parameters, and must outlive the result.
-  [[nodiscard]] PreparedSql prepare_dynamic_sql(const Row& values, std::span<const Type> result_types);
+  [[nodiscard]] PreparedSql prepare_dynamic_sql(const Row& values, std::span<const Type> result_types,
+                                                bool is_result);
   // Returns the row count. A query stops once `visit_row` returns false, and a write ignores that.
   uint64_t run_sql(const PreparedSql& prepared, RowVisitor visit_row);
   // The only row of an expression list. Its fields have no names, and are NULL if it has none.
@@ -69,6 +71,9 @@ class RoutineFrame {
   void assign_row(std::span<const VariableReference> targets, Row row);
   // For a variable that has just received the types of `plan`.
   void declare_domains(const RoutineStep& declaration, const Plan& plan);
+  // Applies the domain of a function with one result to the value of RETURN, where no handler can catch its
+  // error.
+  void check_returned_value();
   // The rows of `call` must outlive the frame.
   void set_trigger_variables(const TriggerCall& call);
   void set_variable(size_t index, TypeId type, Value value);
@@ -112,14 +117,16 @@ class RoutineFrame {
   // Throws unless `fields`, which `target` names, may get `values`.
   void check_assignment(const VariableReference& target, std::span<const RoutineField> fields,
                         std::span<RoutineField> values);
-  [[nodiscard]] PlanPointer make_plan(const std::string& text, RoutineBindings bindings);
+  [[nodiscard]] PlanPointer make_plan(const std::string& text, RoutineBindings bindings, bool is_result);
   // Adds the parameters of the records that `sql` uses as a whole.
   [[nodiscard]] std::vector<RoutineBindings::Record> append_whole_records(const RoutineSql& sql,
                                                                           PreparedSql& prepared,
                                                                           TypeList& types);
   // Plans `sql` unless the cache has its plan. `types` and `records` are those of RoutineCache::Entry.
   [[nodiscard]] PlanPointer get_plan(const RoutineSql& sql, std::span<const Type> types,
-                                     size_t parameter_count, std::vector<RoutineBindings::Record> records);
+                                     size_t parameter_count, std::vector<RoutineBindings::Record> records,
+                                     bool is_result = false);
+  [[nodiscard]] bool may_have_domain(const VariableReference& reference);
   [[nodiscard]] Row fetch_only_row(const PreparedSql& prepared);
   void check_permission(const Plan& plan) const;
   void charge_variables();

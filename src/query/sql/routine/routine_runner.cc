@@ -79,6 +79,7 @@ class RoutineRunner {
     if (!has_returned && needs_return)
       throw_error(sqlstate::kFunctionWithoutReturn, "control reached end of function {} without RETURN",
                   function_.name);
+    if (must_check_result_) frame_.check_returned_value();
     if (!record.is_trigger || frame_.get_variable(Routine::kResult).has_row) write_result_row();
   }
 
@@ -226,6 +227,13 @@ class RoutineRunner {
     const std::span target = std::span(step.targets).first(1);
     RoutineFrame::Row row = frame_.evaluate_sql(*step.sql, frame_.list_target_types(target));
     if (row.size() != 1) throw_error(sqlstate::kSyntaxError, "an expression has {} columns", row.size());
+    const FunctionRecord& record = function_.record;
+    if (!record.returns_set && record.results.size() == 1 && record.results[0].user_type &&
+        target[0].variable_index == routine_.get_variable_index(Routine::kResult)) {
+      // A value that already has the domain can be NULL after an outer join.
+      const PlanPointer plan = frame_.prepare_sql(*step.sql, frame_.list_target_types(target)).plan;
+      must_check_result_ = plan->body->result_domains != std::vector{record.results[0].user_type};
+    }
     const bool is_record = !is_scalar(target[0]);
     if (is_record && !row[0].value.is_null()) throw_unsupported("assigning an expression to a record");
     frame_.assign_row(target, std::move(row));
@@ -263,9 +271,10 @@ class RoutineRunner {
   // `dynamic_values` keeps the parameters of EXECUTE.
   PreparedSql prepare_query(const RoutineStep& step, std::span<const Type> result_types,
                             RoutineFrame::Row& dynamic_values) {
-    if (!step.is_dynamic) return frame_.prepare_sql(*step.sql, result_types);
+    const bool is_result = step.kind == StepKind::kReturnQuery;
+    if (!step.is_dynamic) return frame_.prepare_sql(*step.sql, result_types, is_result);
     dynamic_values = frame_.evaluate_sql(*step.sql);
-    return frame_.prepare_dynamic_sql(dynamic_values, result_types);
+    return frame_.prepare_dynamic_sql(dynamic_values, result_types, is_result);
   }
 
   // Of the targets of INTO or FOR.
@@ -526,6 +535,7 @@ class RoutineRunner {
   RoutineFrame frame_;
   ResultWriter write_row_;
   bool has_written_row_ = false;
+  bool must_check_result_ = false;  // Against its domain.
   const SqlError* handled_error_ = nullptr;
 };
 

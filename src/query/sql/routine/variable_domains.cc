@@ -67,6 +67,19 @@ const RoutineFrame::DomainCheck* RoutineFrame::find_domain_check(size_t variable
   return found == domain_checks_.end() ? nullptr : &*found;
 }
 
+void RoutineFrame::check_returned_value() {
+  const size_t variable_index = routine_.get_variable_index(Routine::kResult);
+  RoutineField& field = variables[variable_index].fields[0];
+  add_domain(variable_index, 0, *function_.record.results[0].user_type);
+  check_domain(variable_index, field, field);
+}
+
+bool RoutineFrame::may_have_domain(const VariableReference& reference) {
+  const RoutineField* field = find_field(reference);
+  return field == nullptr || !reference.field.empty() ||
+         find_domain_check(reference.variable_index, *field) != nullptr;
+}
+
 void RoutineFrame::check_domain(size_t variable_index, const RoutineField& field, RoutineField& value) {
   const DomainCheck* check = find_domain_check(variable_index, field);
   if (check == nullptr) return;

@@ -1,0 +1,49 @@
+-- An expression keeps the domain of its value where PostgreSQL does.
+CREATE DOMAIN positive AS numeric(8, 2) DEFAULT 7 CHECK (VALUE > 0)
+CREATE DOMAIN required AS int NOT NULL
+CREATE TABLE limits (id int, amount positive, code required)
+INSERT INTO limits VALUES (1, 5, 1)
+CREATE VIEW all_limits AS SELECT * FROM limits
+CREATE FUNCTION get_amount() RETURNS positive LANGUAGE sql AS 'SELECT 3'
+CREATE TABLE new_limits AS SELECT * FROM limits
+INSERT INTO new_limits VALUES (2, -5, 1)
+INSERT INTO new_limits VALUES (2, 5, NULL)
+INSERT INTO new_limits (id, code) VALUES (2, 2) RETURNING *
+CREATE TABLE kept AS WITH item AS (SELECT amount FROM all_limits UNION SELECT amount FROM limits) SELECT l.amount AS a, (SELECT amount FROM item) AS b, 4::positive AS c, get_amount() AS d, coalesce(l.amount, get_amount()) AS e, CASE WHEN id = 1 THEN l.amount ELSE 1::positive END AS f, first_value(l.amount) OVER () AS g, h, i FROM limits l, get_amount() h, (VALUES (1::positive)) v(i)
+CREATE TABLE lost AS SELECT amount + 1 AS a, amount::numeric AS b, coalesce(amount, 0) AS c, CASE WHEN id = 1 THEN amount END AS d, nullif(amount, 1) AS e, (SELECT max(amount) FROM limits) AS f, (SELECT amount FROM limits UNION SELECT 5) AS g FROM limits
+SELECT * INTO joined FROM limits JOIN new_limits n USING (id, amount, code)
+WITH deleted AS (DELETE FROM new_limits RETURNING amount) SELECT * INTO removed FROM deleted
+SELECT table_name::text, column_name::text, domain_name::text FROM information_schema.columns WHERE table_schema = current_schema() AND table_name IN ('kept', 'lost', 'joined', 'removed') ORDER BY 1, 2
+-- NULL passes a NOT NULL domain only if it already has that domain, or stands for a missing row or call.
+CREATE FUNCTION accept(code required) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'
+SELECT accept(nullif(id, 1)) FROM limits
+SELECT accept((SELECT id FROM limits WHERE false))
+SELECT accept((SELECT code FROM limits WHERE false))
+SELECT accept(code) FROM (VALUES (1)) v LEFT JOIN all_limits ON false
+DO $$ DECLARE code int; BEGIN PERFORM accept(code); END $$
+DO $$ DECLARE item record; BEGIN SELECT code INTO item FROM (VALUES (1)) v LEFT JOIN limits ON false; PERFORM accept(item.code); END $$
+CREATE FUNCTION convert_code(code int) RETURNS required LANGUAGE sql AS 'SELECT code'
+CREATE FUNCTION find_code(key int) RETURNS required LANGUAGE sql AS 'SELECT id FROM limits WHERE id = key'
+CREATE FUNCTION join_code() RETURNS required LANGUAGE sql AS 'SELECT code FROM (VALUES (1)) v LEFT JOIN limits ON false'
+CREATE FUNCTION clear_code(code int) RETURNS required STRICT LANGUAGE plpgsql AS 'BEGIN RETURN nullif(code, 1); END'
+CREATE FUNCTION list_amounts(step int) RETURNS SETOF positive LANGUAGE sql AS 'SELECT 1 UNION ALL SELECT 1 + step'
+CREATE FUNCTION lower_amount(step int) RETURNS positive LANGUAGE sql AS 'UPDATE limits SET id = id RETURNING amount - step'
+CREATE FUNCTION negate_amount(OUT amount positive) LANGUAGE plpgsql AS 'BEGIN amount := -1; END'
+SELECT convert_code(2), find_code(9), join_code(), clear_code(NULL), clear_code(2), accept(find_code(9))
+SELECT convert_code(NULL)
+SELECT * FROM convert_code(NULL)
+SELECT clear_code(1)
+SELECT * FROM clear_code(1)
+SELECT * FROM list_amounts(1)
+SELECT * FROM list_amounts(-1)
+SELECT lower_amount(1)
+SELECT lower_amount(5)
+SELECT negate_amount()
+CREATE FUNCTION guard_amount(step int) RETURNS positive LANGUAGE plpgsql AS 'BEGIN RETURN step; EXCEPTION WHEN OTHERS THEN RETURN 9; END'
+CREATE FUNCTION miss_code() RETURNS required LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT code FROM limits WHERE false); END'
+SELECT guard_amount(1), miss_code()
+SELECT guard_amount(0)
+CREATE FUNCTION copy_amount() RETURNS positive LANGUAGE plpgsql AS 'DECLARE amount required := 0; BEGIN RETURN amount; END'
+SELECT copy_amount()
+CREATE FUNCTION omit_code(OUT code required) LANGUAGE plpgsql AS 'BEGIN END'
+SELECT omit_code()
