@@ -1,5 +1,6 @@
 #include "query/tree/leaf_request.h"
 
+#include "common/base/prefetch.h"
 #include "query/tree/descent.h"
 
 namespace redoguard {
@@ -51,8 +52,8 @@ class DescentGroup {
       const bool is_leaf = descent.parent_level == 1;
       descent.page = is_leaf ? pages_.read_page(page_ids_[index]) : pages_.read_hint(page_ids_[index]);
       if (descent.page == nullptr) continue;
-      __builtin_prefetch(descent.page->body);
-      __builtin_prefetch(descent.page->body + sizeof(NodeHeader) - 1);
+      prefetch_address(descent.page->body);
+      prefetch_address(descent.page->body + sizeof(NodeHeader) - 1);
     }
   }
 
@@ -67,7 +68,7 @@ class DescentGroup {
         descent.search = {};
       } else {
         descent.search = Node(*descent.page).start_search(descent.row->key);
-        if (!descent.search.is_finished()) __builtin_prefetch(descent.search.get_next_slot());
+        if (!descent.search.is_finished()) prefetch_address(descent.search.get_next_slot());
       }
     }
   }
@@ -78,7 +79,7 @@ class DescentGroup {
         if (descent.search.is_finished()) continue;
         descent.search.compare_next_slot();
         if (descent.search.is_finished()) continue;
-        __builtin_prefetch(descent.search.get_next_slot());
+        prefetch_address(descent.search.get_next_slot());
         is_searching = true;
       }
     }

@@ -216,15 +216,15 @@ void Node::prefetch_entries(const SlotSearch& search, bool is_insert) const {
   // An insert compares no entry unless the key exists, or is after the last one.
   const size_t position = search.index - get_first_key_index();
   if (position == get_entry_count()) {
-    __builtin_prefetch(page_->body + load_size(offsetof(NodeHeader, upper_fence_offset)));
+    prefetch_address(page_->body + load_size(offsetof(NodeHeader, upper_fence_offset)));
   } else if (!is_insert || has_head(position, search.head)) {
     const char* entry = page_->body + load_size(get_slot_offset(position));
-    __builtin_prefetch(entry);
-    __builtin_prefetch(entry + kPrefetchedEntrySize);
+    prefetch_address(entry);
+    prefetch_address(entry + kPrefetchedEntrySize);
   }
   if (!is_insert) return;
-  __builtin_prefetch(page_->body + get_slot_offset(get_entry_count() - get_recent_count()));
-  __builtin_prefetch(page_->body + get_slot_offset(get_entry_count()));
+  prefetch_address(page_->body + get_slot_offset(get_entry_count() - get_recent_count()));
+  prefetch_address(page_->body + get_slot_offset(get_entry_count()));
   const size_t free_size = std::min(get_free_size(), kPrefetchedFreeSize);
   prefetch_bytes({page_->body + get_heap_offset() - free_size, free_size});
 }
