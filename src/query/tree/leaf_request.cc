@@ -51,6 +51,9 @@ class DescentGroup {
       Descent& descent = descents_[index];
       const bool is_leaf = descent.parent_level == 1;
       descent.page = is_leaf ? pages_.read_page(page_ids_[index]) : pages_.read_hint(page_ids_[index]);
+    }
+    // A prefetch that misses the TLB retires only after the page walk. In a short loop many walks overlap.
+    for (const Descent& descent : get_descents()) {
       if (descent.page == nullptr) continue;
       prefetch_address(descent.page->body);
       prefetch_address(descent.page->body + sizeof(NodeHeader) - 1);
@@ -68,6 +71,8 @@ class DescentGroup {
         descent.search = {};
       } else {
         descent.search = Node(*descent.page).start_search(descent.row->key);
+        // A root is in the processor's cache, so taking turns would only cost instructions.
+        if (descent.parent_level == kMaxTreeHeight) descent.search.compare_all_slots();
         if (!descent.search.is_finished()) prefetch_address(descent.search.get_next_slot());
       }
     }

@@ -167,7 +167,7 @@ bool Node::has_head(size_t position, Slot head) const {
 
 size_t Node::find_first_slot(size_t begin, size_t end, Slot head) const {
   SlotSearch search{page_->body + get_slot_offset(0), head, begin, end - begin};
-  while (!search.is_finished()) search.compare_next_slot();
+  search.compare_all_slots();
   return search.index;
 }
 

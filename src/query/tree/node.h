@@ -90,6 +90,11 @@ struct SlotSearch {
     index += (count + 1) / 2 * static_cast<size_t>(load_unaligned<Slot>(get_next_slot()) < head);
     count /= 2;
   }
+  void compare_all_slots() {
+    SlotSearch search = *this;  // Unlike the members, a local copy cannot alias the slots.
+    while (!search.is_finished()) search.compare_next_slot();
+    *this = search;
+  }
 
   const char* slots;
   Slot head;
