@@ -59,7 +59,10 @@ class SqlProgramExecutor final : public ProgramExecutor {
  public:
   ProgramOutcome execute_program(ByteSpan encoded_program, std::optional<size_t> batch_index,
                                  const RunContext& run, Bytes& output) override {
-    const std::optional<DecodedProgram> program = decode_program(encoded_program);
+    std::optional<DecodedProgram> unprepared_program;
+    if (!batch_index) unprepared_program = decode_program(encoded_program);
+    const std::optional<DecodedProgram>& program =
+        batch_index ? batch_programs_[*batch_index] : unprepared_program;
     if (!program) {
       Encoder(output).write_value(OutputHeader{ProgramStatus::kMalformed});
       return {};
@@ -98,7 +101,8 @@ class SqlProgramExecutor final : public ProgramExecutor {
       prefetch_bytes(program.substr(program.size() - std::min(program.size(), kPrefetchedProgramSize)));
     batch_rows_.clear();
     for (size_t index = 0; index < encoded_programs.size(); ++index) {
-      const std::optional<DecodedProgram> program = decode_program(encoded_programs[index]);
+      const std::optional<DecodedProgram>& program = batch_programs_[index] =
+          decode_program(encoded_programs[index]);
       if (program && program->header.statement_count <= kLeafRequestGroupSize)
         append_row_addresses(*program, program->statements, program->header.statement_count, batch_rows_);
       batch_row_offsets_[index + 1] = batch_rows_.size();
@@ -242,6 +246,8 @@ class SqlProgramExecutor final : public ProgramExecutor {
   sql::PlanCache plans_;
   StatementRegistry registry_{plans_};
   ProgramRunner runner_{registry_};
+  // Each borrows from its program, which execute_program gets again with that index.
+  std::array<std::optional<DecodedProgram>, kMaxBatchProgramCount> batch_programs_;
   std::vector<RowAddress> batch_rows_;  // Only their leaves stay valid after prepare_batch.
   std::array<size_t, kMaxBatchProgramCount + 1> batch_row_offsets_{};
   RowLockTable lock_table_;
