@@ -132,8 +132,7 @@ class Value {
   [[nodiscard]] static Value make_integer(int64_t integer) {
     Value value;
     value.integer_ = integer;
-    value.is_null_ = false;
-    value.is_integer_ = true;
+    value.kind_ = Kind::kInteger;
     return value;
   }
   [[nodiscard]] static Value make_boolean(bool boolean) { return make_integer(boolean ? 1 : 0); }
@@ -141,7 +140,7 @@ class Value {
     Value value;
     value.data_ = bytes.data();
     value.size_ = static_cast<uint32_t>(bytes.size());
-    value.is_null_ = false;
+    value.kind_ = Kind::kBytes;
     return value;
   }
   // Spaces pad the loaded bytes to `size`.
@@ -149,24 +148,28 @@ class Value {
     Value value;
     value.lazy_ = &lazy;
     value.size_ = static_cast<uint32_t>(size);
-    value.is_null_ = false;
-    value.is_lazy_ = true;
+    value.kind_ = Kind::kLazyBytes;
     return value;
   }
 
-  [[nodiscard]] bool is_null() const { return is_null_; }
-  [[nodiscard]] bool is_integer() const { return is_integer_; }
-  [[nodiscard]] bool is_true() const { return !is_null_ && integer_ != 0; }
-  [[nodiscard]] bool is_false() const { return !is_null_ && integer_ == 0; }
+  [[nodiscard]] bool is_null() const { return kind_ == Kind::kNull; }
+  [[nodiscard]] bool is_integer() const { return kind_ == Kind::kInteger; }
+  [[nodiscard]] bool is_true() const { return !is_null() && integer_ != 0; }
+  [[nodiscard]] bool is_false() const { return !is_null() && integer_ == 0; }
   [[nodiscard]] int64_t get_integer() const { return integer_; }
   // The first call on a lazy value or any of its copies reads and decompresses it, so it may block and throw.
   // It returns no bytes if the run lacks the value, and is then incomplete.
-  [[nodiscard]] ByteSpan get_bytes() const { return is_lazy_ ? load_lazy_bytes() : ByteSpan(data_, size_); }
+  [[nodiscard]] ByteSpan get_bytes() const { return is_lazy() ? load_lazy_bytes() : ByteSpan(data_, size_); }
   // The size of the bytes, without loading them. 0 for NULL and integers.
   [[nodiscard]] size_t get_size() const { return size_; }
-  [[nodiscard]] LazyBytes* find_lazy_bytes() const { return is_lazy_ ? lazy_ : nullptr; }
+  [[nodiscard]] LazyBytes* find_lazy_bytes() const { return is_lazy() ? lazy_ : nullptr; }
 
  private:
+  // It fills the object. With tail padding, GCC copies 15 bytes by overlapping moves through the stack, and
+  // each of those loads waits for the previous stores.
+  enum class Kind : uint32_t { kNull, kInteger, kBytes, kLazyBytes };
+
+  [[nodiscard]] bool is_lazy() const { return kind_ == Kind::kLazyBytes; }
   [[nodiscard]] ByteSpan load_lazy_bytes() const;  // In column_codec.cc.
 
   union {
@@ -175,9 +178,7 @@ class Value {
     LazyBytes* lazy_;
   };
   uint32_t size_ = 0;
-  bool is_null_ = true;
-  bool is_lazy_ = false;
-  bool is_integer_ = false;
+  Kind kind_ = Kind::kNull;
 };
 
 }  // namespace redoguard::sql
