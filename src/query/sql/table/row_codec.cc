@@ -27,19 +27,20 @@ int64_t load_integer(ByteSpan bytes) {
   return bytes.size() == 2 ? load_unaligned<int16_t>(bytes.data()) : static_cast<uint8_t>(bytes[0]);
 }
 
-// Whether `value`, which is not NULL, has the representation of `type`. Loads no bytes.
-bool has_representation(TypeId type, Value value) {
-  if (is_stored_as_integer(type)) {
-    const size_t unused_bit_count = 64 - 8 * get_integer_size(type);
-    const int64_t integer = value.get_integer();
-    return value.is_integer() &&
-           (type == TypeId::kBoolean ? integer == 0 || integer == 1
-                                     : integer << unused_bit_count >> unused_bit_count == integer);
-  }
+// Whether `value`, which is not NULL, has the representation of `type`, which is stored as bytes. Loads none.
+bool has_byte_representation(TypeId type, Value value) {
   if (value.is_integer()) return false;
   if (is_float_type(type)) return value.get_size() == sizeof(float) || value.get_size() == sizeof(double);
   return (type != TypeId::kUuid && type != TypeId::kInterval) ||
          std::cmp_equal(value.get_size(), get_type_length(type));
+}
+
+inline bool has_integer_representation(TypeId type, Value value) {
+  const size_t unused_bit_count = 64 - 8 * get_integer_size(type);
+  const int64_t integer = value.get_integer();
+  return value.is_integer() &&
+         (type == TypeId::kBoolean ? integer == 0 || integer == 1
+                                   : integer << unused_bit_count >> unused_bit_count == integer);
 }
 
 [[noreturn]] void throw_wrong_representation(const Table& table, const Column& column, Value value) {
@@ -50,9 +51,13 @@ bool has_representation(TypeId type, Value value) {
 }
 
 // A wrong plan must fail its statement, because every site would store the malformed row.
-void check_column_value(const Table& table, size_t index, Value value) {
+[[gnu::always_inline]] inline void check_column_value(const Table& table, size_t index, Value value) {
   const Column& column = table.columns[index];
-  if (!value.is_null() && !has_representation(column.type.id, value)) [[unlikely]]
+  if (value.is_null()) return;
+  const bool is_valid = is_stored_as_integer(column.type.id)
+                            ? has_integer_representation(column.type.id, value)
+                            : has_byte_representation(column.type.id, value);
+  if (!is_valid) [[unlikely]]
     throw_wrong_representation(table, column, value);
 }
 
