@@ -44,17 +44,21 @@ void PageWrites::merge_ranges() {
 }
 
 uint64_t PageWrites::prepare_change() {
-  merge_ranges();
+  if (ranges_.size() > 1) merge_ranges();
   ranges_size_ = 0;
   for (const ByteRangeHeader range : ranges_) ranges_size_ += sizeof(range) + range.size;
   return sizeof(PageChangeHeader) + ranges_size_;
 }
 
 void PageWrites::append_change(PageId page_id, const Page& page, Bytes& record) const {
-  record.append(get_object_bytes(PageChangeHeader{page_id, page.header.scn, ranges_size_, is_format_}));
+  const size_t offset = record.size();
+  record.append(sizeof(PageChangeHeader) + ranges_size_, '\0');
+  char* next = record.data() + offset;
+  store_unaligned(next, PageChangeHeader{page_id, page.header.scn, ranges_size_, is_format_});
+  next += sizeof(PageChangeHeader);
   for (const ByteRangeHeader range : ranges_) {
-    record.append(get_object_bytes(range));
-    record.append(page.body + range.offset, range.size);
+    store_unaligned(next, range);
+    next = std::copy_n(page.body + range.offset, range.size, next + sizeof(range));
   }
 }
 
