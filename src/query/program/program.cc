@@ -7,7 +7,7 @@ namespace redoguard {
 namespace {
 
 // Followed by the definition stamp, the definition and the options, if it has them.
-struct [[gnu::packed]] StatementHeader {
+struct [[gnu::packed, gnu::may_alias]] StatementHeader {
   uint64_t tree_root;
   uint64_t tree_stamp;
   StatementId id;
@@ -99,7 +99,8 @@ std::optional<DecodedProgram> decode_program(ByteSpan program) {
 
 bool take_statement(const DecodedProgram& program, ByteSpan& statements, ProgramStatement& statement) {
   if (statements.size() < sizeof(StatementHeader)) return false;
-  const auto header = load_unaligned<StatementHeader>(statements.data());
+  // In place, because a copy would be read in other widths than it was written, which stalls the loads.
+  const auto& header = *reinterpret_cast<const StatementHeader*>(statements.data());
   statement.id = header.id;
   statement.action = header.action;
   statement.reserves_rows = (header.flags & kReservesRows) != 0;

@@ -109,9 +109,11 @@ ProgramStatus classify_failure(const ProgramStatement& statement, ProgramStatus 
 // Collects the result of one statement, and repeats the answers that its session gave.
 class ResultCollector final : public sql::RowSink, public sql::SessionFunctions {
  public:
-  // Without `max_message_size`, the messages only enter the digest.
+  // As `max_message_size`: the messages only enter the digest.
+  static constexpr size_t kDigestOnly = SIZE_MAX;
+
   ResultCollector(const ProgramStatement& statement, const sql::Plan& plan, sql::TimeZone time_zone,
-                  std::optional<size_t> max_message_size, Bytes& messages, const Bytes& temporary_values,
+                  size_t max_message_size, Bytes& messages, const Bytes& temporary_values,
                   const RunOptions& options)
       : statement_(statement),
         plan_(plan),
@@ -135,7 +137,7 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
                         if (options_.stream != nullptr) options_.stream->reserve_row(row_size);
                       });
     ++row_count_;
-    if (!max_message_size_) {
+    if (max_message_size_ == kDigestOnly) {
       digest_.add_metered_row(messages_);
       if (options_.stream != nullptr) options_.stream->write_messages(messages_);
       messages_.clear();
@@ -205,8 +207,7 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
 
  private:
   void check_message_size(size_t size) const {
-    if (max_message_size_ && size > *max_message_size_)
-      throw StatementStopped{ProgramStatus::kOutputTooLarge};
+    if (size > max_message_size_) throw StatementStopped{ProgramStatus::kOutputTooLarge};
   }
 
   [[nodiscard]] bool is_at_row_limit() const {
@@ -244,7 +245,7 @@ class ResultCollector final : public sql::RowSink, public sql::SessionFunctions 
   const ProgramStatement& statement_;
   const sql::Plan& plan_;
   sql::TimeZone time_zone_;
-  std::optional<size_t> max_message_size_;
+  size_t max_message_size_;
   Bytes& messages_;
   const Bytes& temporary_values_;
   const RunOptions& options_;
@@ -481,26 +482,28 @@ ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const s
     append_row_description(plan.columns, {}, messages_);
     sql::add_current_cost(messages_.size());
   }
-  std::optional<size_t> max_message_size;
+  size_t max_message_size = ResultCollector::kDigestOnly;
   if (statement.action == StatementAction::kReport && !reports_digests_)
     max_message_size = kMaxProgramOutputSize - std::min(results_.size(), kMaxProgramOutputSize);
   ResultCollector collector(statement, plan, context.time_zone, max_message_size, messages_,
                             temporary_values_, options_);
   context.session = &collector;
   lock_decisions_.start_run(options.lock_decisions);
-  std::optional<RecordedSequences> sequences;
+  std::unique_ptr<RecordedSequences> sequences;  // GCC would clear all bytes of an empty optional.
   context.sequences = &call_server_;
-  if (!options.sequence_values.empty())
-    context.sequences = &sequences.emplace(options.sequence_values, call_server_);
-  context.random = options.random_seed == sql::RandomBlock{}
+  if (!options.sequence_values.empty()) {
+    sequences = std::make_unique<RecordedSequences>(options.sequence_values, call_server_);
+    context.sequences = sequences.get();
+  }
+  context.random = (options.random_seed[0] | options.random_seed[1]) == 0
                        ? nullptr
                        : &(random_ = sql::RandomSource(options.random_seed));
   options.time.apply_to(plan, context);
   context.pending_change_id = options.allows_pending_change ? derive_change_id(options.random_seed) : 0;
   context.first_step_time = options.allows_pending_change ? std::optional(read_step_time()) : std::nullopt;
-  const std::string literal_zone_name(options.literal_time_zone);
   context.literal_time_zone.reset();
-  if (!literal_zone_name.empty()) {
+  if (!options.literal_time_zone.empty()) {
+    const std::string literal_zone_name(options.literal_time_zone);
     context.literal_time_zone =
         sql::find_time_zone_version(literal_zone_name, options.literal_time_zone_checksum)
             .value_or(sql::TimeZone::make_unavailable(literal_zone_name));
@@ -533,7 +536,7 @@ ProgramStatus ProgramRunner::run_plan(const ProgramStatement& statement, const s
                                                                 : ProgramStatus::kConflict;
   }
   // A result without rows can still have a RowDescription or notices.
-  if (max_message_size && messages_.size() > *max_message_size) return ProgramStatus::kOutputTooLarge;
+  if (messages_.size() > max_message_size) return ProgramStatus::kOutputTooLarge;
   if (reports_digests_) messages_ = collector.finish_digest(row_count);
   if (reports_lock_decisions_) {
     append_statement_result({row_count, messages_, lock_decisions_.encode_decisions()}, results_);
