@@ -55,7 +55,7 @@ NodeLocation find_node(const RunContext& run, const TreeId& tree, const SearchKe
     if (page == nullptr) return location;
 
     const Node node(*page);
-    node.prefetch_slots();
+    if (parent != nullptr) node.prefetch_slots();  // A root is in the processor's cache.
     const size_t node_level = node.get_level();
     if (is_page_of_tree(*page, page_id, PageType::kNode, tree) && node_level < kMaxTreeHeight &&
         (parent == nullptr || static_cast<int>(node_level) == expected_level) &&

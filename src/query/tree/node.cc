@@ -17,7 +17,14 @@ constexpr size_t kPrefetchedNodeSize = 2304;
 constexpr size_t kPrefetchedEntrySize = 24;
 constexpr size_t kPrefetchedFreeSize = 65;
 
-Slot make_slot(ByteSpan key, size_t prefix_size, size_t entry_offset) {
+// `prefix` must be followed by readable bytes, as in a NodeHeader. Most comparisons then need no call.
+inline bool has_prefix(ByteSpan key, ByteSpan prefix) {
+  if (key.size() < sizeof(uint64_t) || prefix.size() >= sizeof(uint64_t)) return key.starts_with(prefix);
+  const uint64_t bits = load_unaligned<uint64_t>(key.data()) ^ load_unaligned<uint64_t>(prefix.data());
+  return (bits & ((uint64_t{1} << 8 * prefix.size()) - 1)) == 0;
+}
+
+inline Slot make_slot(ByteSpan key, size_t prefix_size, size_t entry_offset) {
   if (key.size() >= sizeof(Slot) && key.size() > prefix_size) {
     const size_t offset = std::min(prefix_size, key.size() - sizeof(Slot));
     const Slot word = __builtin_bswap64(load_unaligned<Slot>(key.data() + offset));
@@ -30,6 +37,10 @@ Slot make_slot(ByteSpan key, size_t prefix_size, size_t entry_offset) {
   }
   return slot;
 }
+
+// Like a prefetch, but the processor never drops a load, as it did many prefetches of the entries of a batch.
+// Later instructions run meanwhile, so the misses of a short loop still overlap.
+void preload_byte(const char& byte) { asm volatile("" : : "r"(byte)); }
 
 // A prefix longer than this would only be shortened again by later inserts: the heads already reach the end.
 ByteSpan choose_prefix(ByteSpan first_key, ByteSpan last_key) {
@@ -155,17 +166,21 @@ bool Node::are_entries_in_bounds() const {
 }
 
 size_t Node::find_slot_position(size_t index) const {
-  const RecentSlots recent = get_recent_slots();
-  const size_t earlier_count = count_recent_before(recent, index);
-  const bool is_recent = earlier_count < recent.count && recent.indexes[earlier_count] == index;
-  return is_recent ? get_entry_count() - recent.count + earlier_count : index - earlier_count;
+  constexpr size_t kIndexesOffset = offsetof(NodeHeader, recent_slots) + offsetof(RecentSlots, indexes);
+  const size_t recent_count = get_recent_count();
+  for (size_t earlier_count = 0; earlier_count < recent_count; ++earlier_count) {
+    const size_t recent_index = load_size(kIndexesOffset + earlier_count * sizeof(uint16_t));
+    if (recent_index == index) return get_entry_count() - recent_count + earlier_count;
+    if (recent_index > index) return index - earlier_count;
+  }
+  return index - recent_count;
 }
 
-bool Node::has_head(size_t position, Slot head) const {
-  return (load_field<Slot>(*page_, get_slot_offset(position)) & ~kOffsetMask) == head;
+Slot Node::get_head(size_t position) const {
+  return load_field<Slot>(*page_, get_slot_offset(position)) & ~kOffsetMask;
 }
 
-size_t Node::find_first_slot(size_t begin, size_t end, Slot head) const {
+inline size_t Node::find_first_slot(size_t begin, size_t end, Slot head) const {
   SlotSearch search{page_->body + get_slot_offset(0), head, begin, end - begin};
   search.compare_all_slots();
   return search.index;
@@ -180,7 +195,7 @@ SearchResult Node::search_run(size_t begin, size_t end, ByteSpan key, Slot head)
                                                      : begin + 1;
   while (begin < end) {
     const size_t middle = (begin + end) / 2;
-    const int order = load_entry(load_size(get_slot_offset(middle))).key.compare(key);
+    const int order = compare_keys(load_entry(load_size(get_slot_offset(middle))).key, key);
     if (order == 0) return {middle, true};
     begin = order < 0 ? middle + 1 : begin;
     end = order < 0 ? end : middle;
@@ -191,7 +206,7 @@ SearchResult Node::search_run(size_t begin, size_t end, ByteSpan key, Slot head)
 SearchResult Node::find_lower_bound(ByteSpan key) const {
   const size_t count = get_entry_count();
   const ByteSpan prefix = get_prefix();
-  if (!key.starts_with(prefix)) return {key < prefix ? get_first_key_index() : count};
+  if (!has_prefix(key, prefix)) return {key < prefix ? get_first_key_index() : count};
   const Slot head = make_slot(key, prefix.size(), 0);
   const size_t main_count = count - get_recent_count();
   const SearchResult main = search_run(get_first_key_index(), main_count, key, head);
@@ -200,7 +215,11 @@ SearchResult Node::find_lower_bound(ByteSpan key) const {
   return {main.index + recent.index - main_count, main.is_found || recent.is_found};
 }
 
-void Node::prefetch_slots() const { prefetch_bytes({page_->body, kPrefetchedNodeSize}); }
+void Node::prefetch_slots() const {
+  prefetch_bytes({page_->body, kPrefetchedNodeSize});
+  // An insert first copies the free bytes below the heap for its undo. The page need not be a node.
+  prefetch_address(page_->body + (get_heap_offset() - 1) % kPageBodySize);
+}
 
 void Node::prefetch_heap() const {
   prefetch_bytes(ByteSpan(page_->body, kPageBodySize).substr(get_heap_offset()));
@@ -216,21 +235,21 @@ void Node::prefetch_entries(const SlotSearch& search, bool is_insert) const {
   // An insert compares no entry unless the key exists, or is after the last one.
   const size_t position = search.index - get_first_key_index();
   if (position == get_entry_count()) {
-    prefetch_address(page_->body + load_size(offsetof(NodeHeader, upper_fence_offset)));
+    preload_byte(page_->body[load_size(offsetof(NodeHeader, upper_fence_offset))]);
   } else if (!is_insert || has_head(position, search.head)) {
-    const char* entry = page_->body + load_size(get_slot_offset(position));
-    prefetch_address(entry);
-    prefetch_address(entry + kPrefetchedEntrySize);
+    const size_t offset = load_size(get_slot_offset(position));
+    preload_byte(page_->body[offset]);
+    preload_byte(page_->body[std::min(offset + kPrefetchedEntrySize, kPageBodySize - 1)]);
   }
-  if (!is_insert) return;
-  prefetch_address(page_->body + get_slot_offset(get_entry_count() - get_recent_count()));
-  prefetch_address(page_->body + get_slot_offset(get_entry_count()));
-  const size_t free_size = std::min(get_free_size(), kPrefetchedFreeSize);
-  prefetch_bytes({page_->body + get_heap_offset() - free_size, free_size});
+  if (!is_insert || get_free_size() == 0) return;
+  preload_byte(page_->body[get_slot_offset(get_entry_count() - get_recent_count())]);
+  preload_byte(page_->body[get_slot_offset(get_entry_count())]);
+  preload_byte(page_->body[get_heap_offset() - 1]);
+  preload_byte(page_->body[get_heap_offset() - std::min(get_free_size(), kPrefetchedFreeSize)]);
 }
 
 PageId Node::select_child(ByteSpan key, const SlotSearch& search) const {
-  const bool is_decided = key.starts_with(get_prefix()) &&
+  const bool is_decided = has_prefix(key, get_prefix()) &&
                           (search.index == get_entry_count() || !has_head(search.index, search.head));
   return get_child(is_decided ? search.index - 1 : search_key({key}).index);
 }
@@ -241,12 +260,11 @@ SearchResult Node::search_key(const SearchKey& search) const {
   // An entry on either side of the position proves that side, so the fences are rarely read.
   result.is_within_fences = true;
   if (!is_at_entry && result.index == get_first_key_index()) {
-    result.is_within_fences =
-        search.is_before ? get_lower_fence() < search.key : get_lower_fence() <= search.key;
+    result.is_within_fences = compare_keys(get_lower_fence(), search.key) < (search.is_before ? 0 : 1);
   }
   if (result.index == get_entry_count()) {
     const std::optional<ByteSpan> fence = get_upper_fence();
-    result.is_within_fences &= !fence || (search.is_before ? search.key <= *fence : search.key < *fence);
+    result.is_within_fences &= !fence || compare_keys(search.key, *fence) < (search.is_before ? 1 : 0);
   }
   if (get_level() != 0 && !is_at_entry) --result.index;
   return result;
@@ -257,7 +275,7 @@ void NodeEditor::insert_entry(size_t index, const Entry& entry) {
   const size_t count = get_entry_count();
   if (count == get_first_key_index()) {
     replace_prefix(choose_prefix(entry.key, entry.key));
-  } else if (!entry.key.starts_with(get_prefix())) {
+  } else if (!has_prefix(entry.key, get_prefix())) {
     replace_prefix(entry.key.substr(0, get_common_prefix_size(entry.key, get_prefix())));
   }
   const size_t offset = write_entry(entry);
@@ -330,7 +348,7 @@ void NodeEditor::splice_slots(size_t index, size_t erased_count, ByteSpan insert
       end = std::copy_n(body + find_slot_offset(begin_index), sizeof(Slot), end);
   };
   append_slots(first_index, index);
-  end = std::ranges::copy(inserted_slots, end).out;
+  end += inserted_slots.copy(end, inserted_slots.size());
   append_slots(index + erased_count, count);
   if (end != slots) pages_->write_bytes(page_id_, get_slot_offset(first_index), {slots, end});
   if (recent.count != 0) write_field(*pages_, page_id_, offsetof(NodeHeader, recent_slots), uint16_t{0});

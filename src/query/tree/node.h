@@ -53,6 +53,26 @@ struct Entry {
   [[nodiscard]] size_t get_total_size() const { return get_heap_size() + sizeof(Slot); }
 };
 
+// Like `first.compare(second)`. For short keys, memcmp's masked loads wait for recent stores and for the next
+// cache line.
+[[nodiscard]] inline int compare_keys(ByteSpan first, ByteSpan second) {
+  constexpr size_t kWordSize = sizeof(uint64_t);
+  const size_t size = std::min(first.size(), second.size());
+  if (size > 4 * kWordSize) return first.compare(second);
+  size_t offset = 0;
+  for (; offset + kWordSize <= size; offset += kWordSize) {
+    const auto first_word = load_unaligned<uint64_t>(first.data() + offset);
+    const auto second_word = load_unaligned<uint64_t>(second.data() + offset);
+    if (first_word != second_word)
+      return __builtin_bswap64(first_word) < __builtin_bswap64(second_word) ? -1 : 1;
+  }
+  for (; offset < size; ++offset) {
+    if (first[offset] != second[offset])
+      return static_cast<uint8_t>(first[offset]) - static_cast<uint8_t>(second[offset]);
+  }
+  return static_cast<int>(first.size() > size) - static_cast<int>(second.size() > size);
+}
+
 // A node in decoded form. It borrows its bytes. The node holds the keys with lower_fence <= key <
 // upper_fence.
 struct NodeContent {
@@ -87,7 +107,7 @@ struct SlotSearch {
   [[nodiscard]] const char* get_next_slot() const { return slots + (index + (count - 1) / 2) * sizeof(Slot); }
   // Without a branch on the comparison, which would be mispredicted half of the time.
   void compare_next_slot() {
-    index += (count + 1) / 2 * static_cast<size_t>(load_unaligned<Slot>(get_next_slot()) < head);
+    index += (count + 1) / 2 & -static_cast<size_t>(load_unaligned<Slot>(get_next_slot()) < head);
     count /= 2;
   }
   void compare_all_slots() {
@@ -168,7 +188,8 @@ class Node {
 
  private:
   [[nodiscard]] size_t find_slot_position(size_t index) const;
-  [[nodiscard]] bool has_head(size_t position, Slot head) const;
+  [[nodiscard]] Slot get_head(size_t position) const;
+  [[nodiscard]] bool has_head(size_t position, Slot head) const { return get_head(position) == head; }
   // These search one sorted run of slots, and return a position in it. The first reads no entry.
   [[nodiscard]] size_t find_first_slot(size_t begin, size_t end, Slot head) const;
   [[nodiscard]] SearchResult search_run(size_t begin, size_t end, ByteSpan key, Slot head) const;
