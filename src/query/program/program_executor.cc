@@ -156,6 +156,9 @@ class SqlProgramExecutor final : public ProgramExecutor {
     const auto sliced_runner = run.control.is_sliced() ? std::make_unique<ProgramRunner>(registry_) : nullptr;
     ProgramRunner& runner = sliced_runner ? *sliced_runner : runner_;
     RunOptions options;
+    // A locking read reserves the leaves that it reads, and the read SCN must not depend on earlier programs.
+    if (!sliced_runner && request.kind == ProgramKind::kCommit && tracker == nullptr)
+      options.leaf_cache = &leaf_cache_;
     if (batch_index && !sliced_runner) options.located_rows = get_located_rows(*batch_index);
     ProgramRunner::Outcome outcome =
         tracker != nullptr && request.result_mode == ResultMode::kMessagesAtReadScn
@@ -246,6 +249,7 @@ class SqlProgramExecutor final : public ProgramExecutor {
   sql::PlanCache plans_;
   StatementRegistry registry_{plans_};
   ProgramRunner runner_{registry_};
+  LeafCache leaf_cache_;
   // Each borrows from its program, which execute_program gets again with that index.
   std::array<std::optional<DecodedProgram>, kMaxBatchProgramCount> batch_programs_;
   std::vector<RowAddress> batch_rows_;  // Only their leaves stay valid after prepare_batch.

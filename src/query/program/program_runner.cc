@@ -302,7 +302,8 @@ ProgramRunner::Outcome ProgramRunner::run_statements(const DecodedProgram& progr
                                 .origin = header.origin,
                                 .branch = header.branch,
                                 .lock_decisions = &lock_decisions_,
-                                .placement_stamps = &registry_.placement_stamps};
+                                .placement_stamps = &registry_.placement_stamps,
+                                .leaf_cache = options.leaf_cache};
   if (header.lock_request.kind == ProgramKind::kLockingRead) context.temporary_values = &temporary_values_;
   std::vector<sql::DeferredCheck> deferred_checks;
   const bool checks_keys = header.lock_request.kind == ProgramKind::kCommit && options.checks_deferred_keys;

@@ -4,6 +4,7 @@
 #include "query/program/statement_registry.h"
 #include "query/program/writer_calls.h"
 #include "query/sql/executor/lock_decisions.h"
+#include "query/tree/leaf_cache.h"
 #include "query/tree/leaf_request.h"
 
 namespace redoguard {
@@ -32,6 +33,7 @@ struct RunOptions {
   bool checks_deferred_keys = true;  // False if later statements of the transaction may still repair them.
   // For SET CONSTRAINTS: the keys that these encoded sql::ConstraintModes defer are not checked at the end.
   ByteSpan final_constraint_modes;
+  LeafCache* leaf_cache = nullptr;  // See sql::ExecutionContext.
 };
 
 // Runs the statements of programs, one program at a time.

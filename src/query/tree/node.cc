@@ -215,6 +215,25 @@ SearchResult Node::find_lower_bound(ByteSpan key) const {
   return {main.index + recent.index - main_count, main.is_found || recent.is_found};
 }
 
+bool SlotRange::contains_key(ByteSpan key) const {
+  const Slot head = make_slot(key, prefix_size, 0);
+  return head >= min_head && head <= max_head && has_prefix(key, {prefix.data(), prefix_size});
+}
+
+SlotRange Node::get_slot_range() const {
+  const size_t count = get_entry_count() - get_recent_count();
+  SlotRange range;
+  if (count == 0) return range;
+  // A key with the head of the first or last slot may be beyond a fence.
+  const bool has_lower_fence = load_size(offsetof(NodeHeader, lower_fence_offset)) != 0;
+  const bool has_upper_fence = load_size(offsetof(NodeHeader, upper_fence_offset)) != 0;
+  range.min_head = has_lower_fence ? get_head(0) + 1 : 0;
+  range.max_head = has_upper_fence ? std::max<Slot>(get_head(count - 1), 1) - 1 : ~Slot{0};
+  range.prefix_size = get_prefix().size();
+  std::memcpy(range.prefix.data(), get_prefix().data(), range.prefix.size());
+  return range;
+}
+
 void Node::prefetch_slots() const {
   prefetch_bytes({page_->body, kPrefetchedNodeSize});
   // An insert first copies the free bytes below the heap for its undo. The page need not be a node.

@@ -122,6 +122,17 @@ struct SlotSearch {
   size_t count;
 };
 
+// Keys that a leaf covers, as far as its header and slots tell. It reads no entry, which would miss the
+// cache.
+struct SlotRange {
+  [[nodiscard]] bool contains_key(ByteSpan key) const;
+
+  Slot min_head = 1;  // Both bounds are inclusive.
+  Slot max_head = 0;
+  uint8_t prefix_size = 0;
+  std::array<char, sizeof(NodeHeader::prefix)> prefix{};
+};
+
 class Node {
  public:
   explicit Node(const Page& page) : page_(&page) {}
@@ -157,6 +168,8 @@ class Node {
   [[nodiscard]] size_t get_content_size() const;
   [[nodiscard]] bool are_entries_in_bounds() const;
   [[nodiscard]] SearchResult search_key(const SearchKey& search) const;
+  // Only for a leaf.
+  [[nodiscard]] SlotRange get_slot_range() const;
   // Starts the cache misses of a search for any key.
   void prefetch_slots() const;
   void prefetch_heap() const;

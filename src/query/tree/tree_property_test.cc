@@ -3,6 +3,7 @@
 #include <map>
 
 #include "query/tree/annotation.h"
+#include "query/tree/leaf_cache.h"
 #include "query/tree/leaf_request.h"
 #include "query/tree/stored_value.h"
 #include "query/tree/subtransaction.h"
@@ -224,6 +225,7 @@ class TreePropertyTest : public testing::TestWithParam<uint64_t> {
                       .random_seed = GetParam(),
                       .is_sliced = has_buckets() ? GetParam() >= 47 : GetParam() >= 24,
                       .max_plain_leaf_count = has_buckets() ? 2 : SIZE_MAX}};
+  LeafCache leaf_cache_;
   TreeStore store_;
   TreeId tree_ = kCatalogTree;
   Rows model_;
@@ -232,6 +234,12 @@ class TreePropertyTest : public testing::TestWithParam<uint64_t> {
 };
 
 TEST_P(TreePropertyTest, MatchesOrderedMap) { run_phases(250); }
+
+TEST_P(TreePropertyTest, MatchesOrderedMapWithALeafCache) {
+  pages_.get_settings().is_sliced = false;
+  store_.set_leaf_cache(&leaf_cache_);
+  run_phases(60);
+}
 
 TEST_P(TreePropertyTest, MatchesOrderedMapInSubtransactions) {
   uses_subtransactions_ = true;

@@ -7,6 +7,7 @@
 #include "query/tree/bucket_hints.h"
 #include "query/tree/bucket_reader.h"
 #include "query/tree/descent.h"
+#include "query/tree/leaf_cache.h"
 #include "query/tree/page_allocator.h"
 #include "query/tree/restructuring.h"
 #include "query/tree/stored_value.h"
@@ -191,35 +192,57 @@ void TreeStore::bump_catalog_version_id() {
 
 std::optional<TreeStore::RowPosition> TreeStore::locate_row(const TreeId& tree, ByteSpan key,
                                                             bool expects_row) {
-  const std::optional<RowPosition> position = locate_row_in_leaf(tree, key, expects_row);
+  std::optional<RowPosition> position = locate_row_in_leaf(tree, key, expects_row);
   if (!position || position->is_found || !Node(*leaf_.page).is_bucket_head()) return position;
   const BucketRow row = find_bucket_row(*run_, tree, Node(*leaf_.page).get_directory_id(), key);
   if (row.outcome == BucketRow::Outcome::kAbsent) return position;
-  if (row.outcome == BucketRow::Outcome::kPageMissing) return std::nullopt;
-  leaf_ = {tree, row.page_id, row.page, false, row.index};
-  return RowPosition{row.index, true};
+  if (row.outcome == BucketRow::Outcome::kPageMissing) {
+    position.reset();
+  } else {
+    leaf_ = {tree, row.page_id, row.page, false, row.index};
+    position = {row.index, true};
+  }
+  return position;
 }
 
 std::optional<TreeStore::RowPosition> TreeStore::locate_row_in_leaf(const TreeId& tree, ByteSpan key,
                                                                     bool expects_row) {
   if (run_->row_observer != nullptr) run_->row_observer->record_row_access(tree.stamp, key);
   start_row_operation();
-  const auto [page_id, row_index] = std::exchange(leaf_hint_, {});
-  if (page_id != PageId{} && page_id != leaf_.page_id) {
-    const Page* page = run_->pages.read_page(page_id);
-    if (page != nullptr && is_page_of_tree(*page, page_id, PageType::kNode, tree) &&
-        Node(*page).get_level() == 0)
-      leaf_ = {tree, page_id, page, false, row_index};
-  }
-  if (leaf_.page != nullptr && leaf_.tree == tree) {
-    if (const std::optional<RowPosition> position = search_cached_leaf(key)) return position;
-  }
+  std::optional<RowPosition> position = search_hinted_leaf(tree, key, std::exchange(leaf_hint_, {}));
+  if (!position) position = search_tree(tree, key, expects_row);
+  return position;
+}
+
+std::optional<TreeStore::RowPosition> TreeStore::search_tree(const TreeId& tree, ByteSpan key,
+                                                             bool expects_row) {
   if (expects_row && run_->control.is_sliced()) {
     const BucketRow row = find_bucket_row_by_hints(*run_, tree, key);
     leaf_ = {tree, row.page_id, row.page, false, row.index};
     if (row.outcome == BucketRow::Outcome::kFound) return RowPosition{row.index, true};
     if (row.outcome == BucketRow::Outcome::kPageMissing) return std::nullopt;
   }
+  if (leaf_cache_ == nullptr) return descend_to_leaf(tree, key);
+  std::optional<RowPosition> position;
+  if (const PageId page_id = leaf_cache_->take_leaf(tree, key); page_id != PageId{})
+    position = search_hinted_leaf(tree, key, {page_id});
+  if (!position) position = descend_to_leaf(tree, key);
+  if (position) leaf_cache_->add_leaf(tree, leaf_.page_id, Node(*leaf_.page));
+  return position;
+}
+
+inline std::optional<TreeStore::RowPosition> TreeStore::search_hinted_leaf(const TreeId& tree, ByteSpan key,
+                                                                           const LeafHint& hint) {
+  if (hint.page_id != PageId{} && hint.page_id != leaf_.page_id) {
+    const Page* page = run_->pages.read_page(hint.page_id);
+    if (page != nullptr && is_page_of_tree(*page, hint.page_id, PageType::kNode, tree) &&
+        Node(*page).get_level() == 0)
+      leaf_ = {tree, hint.page_id, page, false, hint.row_index};
+  }
+  return leaf_.page != nullptr && leaf_.tree == tree ? search_cached_leaf(key) : std::nullopt;
+}
+
+std::optional<TreeStore::RowPosition> TreeStore::descend_to_leaf(const TreeId& tree, ByteSpan key) {
   const NodeLocation location = find_node(*run_, tree, {key});
   leaf_ = {tree, location.page_id, location.page, false, location.position.index};
   if (location.page == nullptr) return std::nullopt;
@@ -229,7 +252,7 @@ std::optional<TreeStore::RowPosition> TreeStore::locate_row_in_leaf(const TreeId
 std::optional<TreeStore::RowPosition> TreeStore::search_cached_leaf(ByteSpan key) {
   const Node leaf(*leaf_.page);
   // An update writes the row that it has just read.
-  if (leaf_.row_index < leaf.get_entry_count() && leaf.get_entry(leaf_.row_index).key == key)
+  if (leaf_.row_index < leaf.get_entry_count() && compare_keys(leaf.get_entry(leaf_.row_index).key, key) == 0)
     return RowPosition{leaf_.row_index, true};
   const SearchResult position = leaf.search_key({key});
   if (!position.is_within_fences || (!position.is_found && leaf.is_row_page())) return std::nullopt;

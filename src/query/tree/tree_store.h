@@ -9,6 +9,7 @@
 namespace redoguard {
 
 struct Entry;
+class LeafCache;
 
 // Every transaction that uses a cached TreeId calls this first. Equal stamps mean equal catalogs. The stamp
 // of a new database is 0. Empty if the guard page is missing.
@@ -33,6 +34,9 @@ class TreeStore {
 
   // The next row operation tries `hint` before it descends.
   void set_leaf_hint(const LeafHint& hint) { leaf_hint_ = hint; }
+  // Row operations without a hint try the leaves in `cache`, unless it is nullptr. Not for a sliced run,
+  // which would lock an outdated one.
+  void set_leaf_cache(LeafCache* cache) { leaf_cache_ = cache; }
   // Allows the run to drop pages and values, as every row operation does.
   void release_memory();
 
@@ -94,6 +98,11 @@ class TreeStore {
   std::optional<RowPosition> locate_row(const TreeId& tree, ByteSpan key, bool expects_row = false);
   // The same, but it may ignore the rows of sorted runs.
   std::optional<RowPosition> locate_row_in_leaf(const TreeId& tree, ByteSpan key, bool expects_row = false);
+  // Sets `leaf_` to the hinted page if that is a leaf of `tree`, and searches `leaf_`.
+  std::optional<RowPosition> search_hinted_leaf(const TreeId& tree, ByteSpan key, const LeafHint& hint);
+  // The steps of locate_row_in_leaf after the hint has failed.
+  std::optional<RowPosition> search_tree(const TreeId& tree, ByteSpan key, bool expects_row);
+  std::optional<RowPosition> descend_to_leaf(const TreeId& tree, ByteSpan key);
   // Empty if `leaf_` does not cover `key`, or is a row page without it.
   std::optional<RowPosition> search_cached_leaf(ByteSpan key);
   bool open_leaf_for_write();
@@ -107,6 +116,7 @@ class TreeStore {
   const RunContext* run_ = nullptr;
   CachedLeaf leaf_;
   LeafHint leaf_hint_;
+  LeafCache* leaf_cache_ = nullptr;
   uint64_t version_ = 0;  // Changes whenever the page pointer of a cursor may be outdated.
   Bytes value_buffer_;
   Bytes row_buffer_;

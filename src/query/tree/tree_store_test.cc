@@ -7,6 +7,7 @@
 
 #include "query/tree/annotation.h"
 #include "query/tree/descent.h"
+#include "query/tree/leaf_cache.h"
 #include "query/tree/leaf_request.h"
 #include "query/tree/page_allocator.h"
 #include "query/tree/snapshot_page_access.h"
@@ -79,6 +80,74 @@ TEST_F(TreeStoreTest, LogsOnlyTheChangedBytesOfAValue) {
   const Bytes value = Bytes(40, 'v') + "balance!" + Bytes(52, 'v');
   const Bytes record = run_transaction([&] { store_.put_row(tree_, make_key(500), value); });
   EXPECT_EQ(get_changes_size(record), sizeof(PageChangeHeader) + sizeof(ByteRangeHeader) + 8);
+}
+
+TEST(CompareKeysTest, OrdersLikeMemcmp) {
+  std::vector<Bytes> keys;
+  for (size_t size = 0; size <= 42; size += size < 18 ? 1 : 7) {
+    keys.emplace_back(size, 'k');
+    for (size_t index = 0; index < size; ++index) {
+      for (const char byte : {'\0', '\xFF'}) keys.emplace_back(size, 'k')[index] = byte;
+    }
+  }
+  for (const Bytes& first : keys) {
+    for (const Bytes& second : keys) ASSERT_EQ(compare_keys(first, second) <=> 0, first <=> second);
+  }
+}
+
+TEST_F(TreeStoreTest, LeafCacheHasTheLastTwoLeavesOfATree) {
+  insert_rows(0, 1000, 100);
+  LeafCache cache;
+  store_.set_leaf_cache(&cache);
+  run_transaction([&] {
+    for (const uint64_t number : {100, 500, 999}) EXPECT_TRUE(store_.find_value(tree_, make_key(number)));
+    const auto find_leaf = [&](uint64_t number) {
+      return find_node(pages_.get_context(), tree_, {make_key(number)}).page_id;
+    };
+    EXPECT_EQ(cache.take_leaf(tree_, make_key(100)), PageId{});
+    EXPECT_EQ(cache.take_leaf(kCatalogTree, make_key(500)), PageId{});
+    EXPECT_EQ(cache.take_leaf(tree_, make_key(500)), find_leaf(500));
+    EXPECT_EQ(cache.take_leaf(tree_, make_key(500)), PageId{});
+    EXPECT_EQ(cache.take_leaf(tree_, make_key(1000)), find_leaf(999));
+  });
+}
+
+TEST_F(TreeStoreTest, LeafCacheOmitsALeafThatTheRunHasFormatted) {
+  LeafCache cache;
+  store_.set_leaf_cache(&cache);
+  run_transaction([&] {
+    const TreeId tree = store_.create_tree();
+    EXPECT_TRUE(store_.insert_row(tree, make_key(1), "value"));
+    store_.attach_run(pages_.get_context());
+    EXPECT_TRUE(store_.find_value(tree, make_key(1)));
+    EXPECT_EQ(cache.take_leaf(tree, make_key(1)), PageId{});
+  });
+}
+
+TEST_F(TreeStoreTest, RowsAreFoundAfterOtherStoresHaveSplitAndFreedACachedLeaf) {
+  insert_rows(0, 1000, 100);
+  LeafCache cache;
+  TreeStore cached_store;
+  cached_store.set_leaf_cache(&cache);
+  const auto has_row = [&](uint64_t number) {
+    bool is_found = false;
+    run_transaction([&] {
+      cached_store.attach_run(pages_.get_context());
+      is_found = cached_store.find_value(tree_, make_key(number)).has_value();
+    });
+    return is_found;
+  };
+  EXPECT_TRUE(has_row(999));
+  insert_rows(1000, 1000, 100, 1);
+  EXPECT_TRUE(has_row(1999));
+  EXPECT_TRUE(has_row(500));
+  run_transaction([&] {
+    for (uint64_t number = 300; number < 700; ++number)
+      EXPECT_TRUE(store_.erase_row(tree_, make_key(number)));
+  });
+  insert_rows(500, 1, 100, 2);
+  EXPECT_TRUE(has_row(500));
+  EXPECT_FALSE(has_row(501));
 }
 
 TEST_F(TreeStoreTest, InterleavedAscendingRangesFillTheirLeavesAndLogLittle) {

@@ -210,6 +210,7 @@ Execution::Execution(const Plan& executed_plan, ExecutionBuffers& reused_buffers
                      ExecutionContext& execution_context, const RunContext* run)
     : plan(executed_plan), body(*plan.body), buffers(reused_buffers), context(execution_context) {
   if (run != nullptr) buffers.store.attach_run(*run);
+  buffers.store.set_leaf_cache(context.leaf_cache);
   buffers.large_values.attach_run(run, plan.tree, this, context.temporary_values);
   if (buffers.row.size() < body.register_count) buffers.row.resize(body.register_count);
   if (buffers.new_row.size() < body.register_count) buffers.new_row.resize(body.register_count);

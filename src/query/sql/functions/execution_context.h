@@ -15,6 +15,10 @@
 #include "query/sql/types/types.h"
 #include "query/sql/types/work_meter.h"
 
+namespace redoguard {
+class LeafCache;
+}  // namespace redoguard
+
 namespace redoguard::sql {
 
 struct DeferredCheck;
@@ -122,6 +126,7 @@ struct ExecutionContext {
   bool has_switched_role = false;
   std::string_view switched_role_name;          // Valid only for a plan with uses_session_functions.
   PlacementStamps* placement_stamps = nullptr;  // Only a writer has them.
+  LeafCache* leaf_cache = nullptr;              // Only a short commit on a writer has it.
   ByteSpan constraint_modes;                    // An encoded ConstraintModes, or empty.
   // From `transaction_time` to statement_timestamp() and to clock_timestamp(). Like `random`, they are set
   // only if Plan::random_call_count is not 0.
