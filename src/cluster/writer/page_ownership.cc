@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <bit>
+
 #include "common/base/check.h"
 #include "common/base/prefetch.h"
 
@@ -9,6 +11,7 @@ namespace redoguard {
 namespace {
 
 constexpr size_t kMaxLoadPageCount = 256;
+constexpr size_t kMaxPageSlotCount = size_t{1} << 20;  // Each membership change clears them.
 constexpr Duration kLoadTimeout = 60s;
 constexpr Duration kLoadRetryDelay = 10ms;
 constexpr size_t kEvictionStepCount = 1024;
@@ -47,7 +50,6 @@ PageOwnership::PageOwnership(EventLoop& loop, std::string site, const WriterSett
 
 void PageOwnership::change_membership(const SiteView& view) {
   loop_.announce_bulk_work(pages_.size() * kPageSize);
-  recent_pages_ = {};
   pages_.clear();
   directory_.clear();
   formatted_queue_.clear();
@@ -65,6 +67,7 @@ void PageOwnership::change_membership(const SiteView& view) {
   // Growing a large table would stall commits for milliseconds.
   pages_.reserve(2 * capacity_);
   directory_.reserve(2 * capacity_);
+  page_slots_.assign(std::min(std::bit_ceil(2 * capacity_), kMaxPageSlotCount), nullptr);
 }
 
 InstanceId PageOwnership::get_page_home(PageId page_id) const {
@@ -86,14 +89,24 @@ WriterPage& PageOwnership::get_or_create_page(PageId page_id, std::deque<WriterP
     page->page_id = page_id;
     queue.push_back(page.get());
   }
-  return *page;
+  return *(get_page_slot(page_id) = page.get());
+}
+
+WriterPage* PageOwnership::find_page_in_table(PageId page_id) {
+  const auto page = pages_.find(page_id);
+  return page == pages_.end() ? nullptr : get_page_slot(page_id) = page->second.get();
 }
 
 void PageOwnership::prefetch_entries(std::span<const PageId> page_ids) {
-  for (const PageId page_id : page_ids) pages_.prefetch(page_id);
   for (const PageId page_id : page_ids) {
-    if (const WriterPage* page = find_page(page_id))
-      prefetch_bytes({reinterpret_cast<const char*>(page), sizeof(*page)});
+    const WriterPage* page = get_page_slot(page_id);
+    if (page == nullptr) continue;
+    prefetch_address(page);
+    prefetch_address(&page->dependencies);
+  }
+  for (const PageId page_id : page_ids) {
+    const WriterPage* page = get_page_slot(page_id);
+    if (page == nullptr || page->page_id != page_id) pages_.prefetch(page_id);
   }
 }
 
@@ -323,7 +336,7 @@ void PageOwnership::evict_pages() {
       deliver_message(get_page_home(page_id),
                       ReleasePage{.page_id = page_id, .generation = page->generation});
     }
-    recent_pages_[page_id.value % recent_pages_.size()] = {};
+    if (get_page_slot(page_id) == page) get_page_slot(page_id) = nullptr;
     pages_.erase(page_id);
   }
 }

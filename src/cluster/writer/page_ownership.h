@@ -38,12 +38,8 @@ class PageOwnership {
   }
 
   [[nodiscard]] WriterPage* find_page(PageId page_id) {
-    RecentPage& recent = recent_pages_[page_id.value % recent_pages_.size()];
-    if (recent.page_id == page_id && recent.page != nullptr) return recent.page;
-    const auto page = pages_.find(page_id);
-    if (page == pages_.end()) return nullptr;
-    recent = {page_id, page->second.get()};
-    return recent.page;
+    WriterPage* page = get_page_slot(page_id);
+    return page != nullptr && page->page_id == page_id ? page : find_page_in_table(page_id);
   }
   // Overlaps the cache misses of find_page and of the first use of these pages.
   void prefetch_entries(std::span<const PageId> page_ids);
@@ -89,6 +85,10 @@ class PageOwnership {
     std::shared_ptr<const Page> content;
   };
 
+  [[nodiscard]] WriterPage*& get_page_slot(PageId page_id) {
+    return page_slots_[page_id.value & (page_slots_.size() - 1)];
+  }
+  [[nodiscard]] WriterPage* find_page_in_table(PageId page_id);
   [[nodiscard]] InstanceId get_page_home(PageId page_id) const;
   template <typename T>
   void deliver_message(InstanceId instance, T message);
@@ -116,12 +116,9 @@ class PageOwnership {
   Scn published_scn_;
   size_t capacity_ = 0;
   absl::flat_hash_map<PageId, std::unique_ptr<WriterPage>> pages_;
-  // A direct-mapped cache of `pages_`, in which even a hot page costs two cache misses and two TLB misses.
-  struct RecentPage {
-    PageId page_id;
-    WriterPage* page = nullptr;
-  };
-  std::array<RecentPage, 1024> recent_pages_;
+  // A direct-mapped cache of `pages_`, whose size is a power of two. The pages of an extent share cache lines
+  // here, whereas each lookup in the sparse hash table costs two cache misses and two TLB misses.
+  std::vector<WriterPage*> page_slots_{nullptr};
   // Every unpinned page is in one of these. Most formatted pages are filled once and never used again, so
   // they are evicted first; one that is used again moves to the other queue, which is in second-chance order.
   std::deque<WriterPage*> formatted_queue_;
