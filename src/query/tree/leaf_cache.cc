@@ -7,13 +7,19 @@ constexpr size_t kMaxCachedTreeCount = 1024;
 
 }  // namespace
 
-PageId LeafCache::take_leaf(const TreeId& tree, ByteSpan key) {
+PageId LeafCache::find_leaf(const TreeId& tree, ByteSpan key) const {
   const auto found = leaves_.find(tree.stamp);
   if (found == leaves_.end()) return {};
-  for (CachedRange& leaf : found->second) {
-    if (leaf.page_id != PageId{} && leaf.range.contains_key(key)) return std::exchange(leaf.page_id, {});
+  for (const CachedRange& leaf : found->second) {
+    if (leaf.page_id != PageId{} && leaf.range.contains_key(key)) return leaf.page_id;
   }
   return {};
+}
+
+void LeafCache::remove_leaf(const TreeId& tree, PageId page_id) {
+  for (CachedRange& leaf : leaves_[tree.stamp]) {
+    if (leaf.page_id == page_id) leaf.page_id = {};
+  }
 }
 
 void LeafCache::add_leaf(const TreeId& tree, PageId page_id, const Node& leaf) {

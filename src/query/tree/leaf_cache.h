@@ -11,8 +11,9 @@ namespace redoguard {
 // node, an entry can be outdated, so the caller verifies the leaf.
 class LeafCache {
  public:
-  // Removes the entry whose range has `key`, and returns its page. Page 0 if there is none.
-  [[nodiscard]] PageId take_leaf(const TreeId& tree, ByteSpan key);
+  // The page of an entry whose range has `key`, or page 0.
+  [[nodiscard]] PageId find_leaf(const TreeId& tree, ByteSpan key) const;
+  void remove_leaf(const TreeId& tree, PageId page_id);
   void add_leaf(const TreeId& tree, PageId page_id, const Node& leaf);
 
  private:

@@ -223,10 +223,11 @@ std::optional<TreeStore::RowPosition> TreeStore::search_tree(const TreeId& tree,
     if (row.outcome == BucketRow::Outcome::kPageMissing) return std::nullopt;
   }
   if (leaf_cache_ == nullptr) return descend_to_leaf(tree, key);
-  std::optional<RowPosition> position;
-  if (const PageId page_id = leaf_cache_->take_leaf(tree, key); page_id != PageId{})
-    position = search_hinted_leaf(tree, key, {page_id});
-  if (!position) position = descend_to_leaf(tree, key);
+  if (const PageId page_id = leaf_cache_->find_leaf(tree, key); page_id != PageId{}) {
+    if (const std::optional<RowPosition> position = search_hinted_leaf(tree, key, {page_id})) return position;
+    leaf_cache_->remove_leaf(tree, page_id);
+  }
+  const std::optional<RowPosition> position = descend_to_leaf(tree, key);
   if (position) leaf_cache_->add_leaf(tree, leaf_.page_id, Node(*leaf_.page));
   return position;
 }

@@ -95,6 +95,24 @@ TEST(CompareKeysTest, OrdersLikeMemcmp) {
   }
 }
 
+TEST_F(TreeStoreTest, RequestedLeavesMatchDescentsForEvenAndSkewedKeys) {
+  std::vector<Bytes> keys;
+  for (uint64_t index = 0; index < 30'000; ++index)
+    keys.push_back(make_key(index < 10'000 ? 3 * index : index * index * (uint64_t{1} << index % 7 * 4)));
+  run_transaction([&] {
+    for (const Bytes& key : keys) store_.put_row(tree_, key, Bytes(200, 'v'));
+  });
+  for (uint64_t index = 0; index < 10'000; ++index) keys.push_back(make_key(3 * index + 1));
+  run_transaction([&] {
+    std::vector<RowAddress> rows;
+    rows.reserve(keys.size());
+    for (const Bytes& key : keys) rows.push_back({tree_, key});
+    request_leaves(pages_, rows);
+    for (const RowAddress& row : rows)
+      ASSERT_EQ(row.leaf.page_id, find_node(pages_.get_context(), tree_, {row.key}).page_id);
+  });
+}
+
 TEST_F(TreeStoreTest, LeafCacheHasTheLastTwoLeavesOfATree) {
   insert_rows(0, 1000, 100);
   LeafCache cache;
@@ -104,11 +122,12 @@ TEST_F(TreeStoreTest, LeafCacheHasTheLastTwoLeavesOfATree) {
     const auto find_leaf = [&](uint64_t number) {
       return find_node(pages_.get_context(), tree_, {make_key(number)}).page_id;
     };
-    EXPECT_EQ(cache.take_leaf(tree_, make_key(100)), PageId{});
-    EXPECT_EQ(cache.take_leaf(kCatalogTree, make_key(500)), PageId{});
-    EXPECT_EQ(cache.take_leaf(tree_, make_key(500)), find_leaf(500));
-    EXPECT_EQ(cache.take_leaf(tree_, make_key(500)), PageId{});
-    EXPECT_EQ(cache.take_leaf(tree_, make_key(1000)), find_leaf(999));
+    EXPECT_EQ(cache.find_leaf(tree_, make_key(100)), PageId{});
+    EXPECT_EQ(cache.find_leaf(kCatalogTree, make_key(500)), PageId{});
+    EXPECT_EQ(cache.find_leaf(tree_, make_key(500)), find_leaf(500));
+    cache.remove_leaf(tree_, find_leaf(500));
+    EXPECT_EQ(cache.find_leaf(tree_, make_key(500)), PageId{});
+    EXPECT_EQ(cache.find_leaf(tree_, make_key(1000)), find_leaf(999));
   });
 }
 
@@ -120,7 +139,7 @@ TEST_F(TreeStoreTest, LeafCacheOmitsALeafThatTheRunHasFormatted) {
     EXPECT_TRUE(store_.insert_row(tree, make_key(1), "value"));
     store_.attach_run(pages_.get_context());
     EXPECT_TRUE(store_.find_value(tree, make_key(1)));
-    EXPECT_EQ(cache.take_leaf(tree, make_key(1)), PageId{});
+    EXPECT_EQ(cache.find_leaf(tree, make_key(1)), PageId{});
   });
 }
 
