@@ -12,47 +12,6 @@ bool is_nearly_full(const Node& leaf) {
          leaf.get_entry_count() > 0;
 }
 
-// A search first compares the slots at this distance on both sides of its estimate.
-constexpr size_t kEstimateMargin = 4;
-
-struct SlotBounds {
-  size_t first;
-  size_t last;
-};
-
-Slot load_slot(const SlotSearch& search, size_t index) {
-  return load_unaligned<Slot>(search.slots + index * sizeof(Slot));
-}
-
-void prefetch_slot(const SlotSearch& search, size_t index) {
-  prefetch_address(search.slots + index * sizeof(Slot));
-}
-
-// The indexes of two slots that probably enclose the result of the unfinished `search`, if its keys are
-// evenly distributed.
-SlotBounds estimate_bounds(const SlotSearch& search) {
-  const size_t last_index = search.index + search.count - 1;
-  const Slot first = load_slot(search, search.index);
-  const Slot last = load_slot(search, last_index);
-  if (search.head <= first) return {search.index, search.index};
-  if (search.head > last) return {last_index, last_index};
-  // Without the 16 bits of the entry's offset, the product cannot overflow.
-  const size_t distance = ((search.head - first) >> 16) * (search.count - 1) / (((last - first) >> 16) + 1);
-  return {search.index + distance - std::min(distance, kEstimateMargin),
-          std::min(search.index + distance + kEstimateMargin, last_index)};
-}
-
-// Does nothing if `search` has excluded the slot with `index` already.
-void compare_slot(SlotSearch& search, size_t index) {
-  if (index - search.index >= search.count) return;
-  if (load_slot(search, index) < search.head) {
-    search.count -= index + 1 - search.index;
-    search.index = index + 1;
-  } else {
-    search.count = index - search.index;
-  }
-}
-
 // Descents that take each step together. A finished one is removed.
 class DescentGroup {
  public:
@@ -70,7 +29,6 @@ class DescentGroup {
     while (count_ != 0) {
       read_nodes();
       start_searches();
-      narrow_searches();
       finish_searches();
       select_children();
     }
@@ -83,7 +41,6 @@ class DescentGroup {
     const Page* page;  // nullptr if the descent has failed.
     size_t parent_level;
     SlotSearch search;
-    SlotBounds bounds;
   };
 
   std::span<Descent> get_descents() { return std::span(descents_).first(count_); }
@@ -116,28 +73,7 @@ class DescentGroup {
         descent.search = Node(*descent.page).start_search(descent.row->key);
         // A root is in the processor's cache, so taking turns would only cost instructions.
         if (descent.parent_level == kMaxTreeHeight) descent.search.compare_all_slots();
-        if (descent.search.is_finished()) continue;
-        prefetch_slot(descent.search, descent.search.index + descent.search.count - 1);
-      }
-    }
-  }
-
-  // A binary search of a full node misses the cache five times in a row, and an interpolation twice.
-  void narrow_searches() {
-    for (Descent& descent : get_descents()) {
-      if (descent.search.is_finished()) continue;
-      descent.bounds = estimate_bounds(descent.search);
-      prefetch_slot(descent.search, descent.bounds.first);
-      prefetch_slot(descent.search, descent.bounds.last);
-    }
-    for (Descent& descent : get_descents()) {
-      if (descent.search.is_finished()) continue;
-      compare_slot(descent.search, descent.bounds.first);
-      compare_slot(descent.search, descent.bounds.last);
-      if (descent.search.count <= 2 * kEstimateMargin) {
-        descent.search.compare_all_slots();
-      } else {
-        prefetch_address(descent.search.get_next_slot());
+        if (!descent.search.is_finished()) prefetch_address(descent.search.get_next_slot());
       }
     }
   }
