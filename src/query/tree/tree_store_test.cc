@@ -97,6 +97,7 @@ TEST(CompareKeysTest, OrdersLikeMemcmp) {
 
 TEST_F(TreeStoreTest, RequestedLeavesMatchDescentsForEvenAndSkewedKeys) {
   std::vector<Bytes> keys;
+  keys.reserve(40'000);
   for (uint64_t index = 0; index < 30'000; ++index)
     keys.push_back(make_key(index < 10'000 ? 3 * index : index * index * (uint64_t{1} << index % 7 * 4)));
   run_transaction([&] {
