@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "common/base/check.h"
 
@@ -129,8 +128,7 @@ void ConnectionPool::set_timer(TimePoint deadline) {
   timerfd_settime(timer_descriptor_, TFD_TIMER_ABSTIME, &setting, nullptr);
 }
 
-const std::vector<SessionSlot*>& ConnectionPool::wait_for_sessions(TimePoint min_wake_time,
-                                                                   TimePoint deadline) {
+const std::vector<SessionSlot*>& ConnectionPool::wait_for_sessions(TimePoint deadline) {
   std::array<epoll_event, 128> events;
   int event_count = 0;
   const auto wait_for_sockets = [&](int timeout_ms) {
@@ -139,15 +137,11 @@ const std::vector<SessionSlot*>& ConnectionPool::wait_for_sessions(TimePoint min
   };
   BusyPoller::record_commit_activity();
   // Only a sleeping thread uses the timer: on a virtual machine, setting it exits to the host.
-  const auto poll_sockets = [&] { return wait_for_sockets(0) || Clock::now() >= deadline; };
-  poller_.wait_for_event(poll_sockets, [&] {
-    if (min_wake_time != TimePoint()) {
-      std::this_thread::sleep_until(min_wake_time);
-      if (poll_sockets()) return;
-    }
-    set_timer(deadline);
-    wait_for_sockets(-1);
-  });
+  poller_.wait_for_event([&] { return wait_for_sockets(0) || Clock::now() >= deadline; },
+                         [&] {
+                           set_timer(deadline);
+                           wait_for_sockets(-1);
+                         });
   ready_slots_.clear();
   for (int index = 0; index < event_count; ++index) {
     if (events[index].data.ptr != nullptr)

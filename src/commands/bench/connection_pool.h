@@ -58,10 +58,8 @@ class ConnectionPool {
   void close_session(SessionSlot& slot);
   // Must follow every call that may have sent on the session.
   void update_subscription(SessionSlot& slot);
-  // Blocks until `deadline` at most. If the thread sleeps, no reply wakes it before `min_wake_time`. The
-  // result is valid until the next call.
-  [[nodiscard]] const std::vector<SessionSlot*>& wait_for_sessions(TimePoint min_wake_time,
-                                                                   TimePoint deadline);
+  // Blocks until `deadline` at most. Valid until the next call.
+  [[nodiscard]] const std::vector<SessionSlot*>& wait_for_sessions(TimePoint deadline);
   [[nodiscard]] std::deque<SessionSlot>& get_slots() { return slots_; }
 
  private:

@@ -62,9 +62,6 @@ LoadWorker::LoadWorker(RunState& state, uint32_t worker_index)
 LoadResult LoadWorker::run_load() {
   TimePoint maintenance_time;
   TimePoint expiry_time;
-  // If the timer expires in every interval anyway, replies share its wake-up too; that also counts as
-  // latency.
-  const bool has_dense_arrivals = settings_.rate / settings_.thread_count * kMinimumTimerInterval >= 1s;
   while (true) {
     const TimePoint now = Clock::now();
     if (now >= maintenance_time) {
@@ -84,8 +81,7 @@ LoadResult LoadWorker::run_load() {
     }
     const TimePoint wake_time =
         std::min(std::max(next_start_time, now + kMinimumTimerInterval), maintenance_time);
-    const TimePoint min_wake_time = has_dense_arrivals ? now + kMinimumTimerInterval : TimePoint();
-    for (SessionSlot* slot : pool_.wait_for_sessions(min_wake_time, wake_time)) {
+    for (SessionSlot* slot : pool_.wait_for_sessions(wake_time)) {
       if (const auto reply = slot->session->process_socket()) {
         handle_reply(*slot, *reply);
         pool_.release_session(*slot);
