@@ -1,21 +1,18 @@
 #pragma once
 
 #include <algorithm>
-#include <cstddef>
+
+#include "common/base/prefetch.h"
 
 // While a fiber waits, the other fibers of its thread evict its memory from the processor's caches. These
 // functions let the misses overlap when it resumes. None of them reads the memory that it prefetches.
 namespace redoguard {
 
 inline void prefetch_memory(const void* address, size_t size) {
-  constexpr size_t kCacheLineSize = 64;
-  // Into the second-level cache: a fiber's memory would displace most of the first level.
-  constexpr int kLocality = 1;
   if (size == 0) return;
   const char* bytes = static_cast<const char*>(address);
-  for (size_t offset = 0; offset < size; offset += kCacheLineSize)
-    __builtin_prefetch(bytes + offset, 0, kLocality);
-  __builtin_prefetch(bytes + size - 1, 0, kLocality);
+  prefetch_bytes({bytes, size});
+  __builtin_prefetch(bytes + size - 1);
   // GCC would infer that a caller has no effect, and remove the calls to it.
   asm volatile("");
 }
