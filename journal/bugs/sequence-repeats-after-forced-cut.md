@@ -41,4 +41,6 @@ A model's test of the fixes found three.
 
 `ForcedPromotionAfterTheLossOfTwoSitesDistrustsTheGenerationsOfTheStore` and `RestoreTakesTheBranchOfItsTargetOnlyIfTheHistoryDeterminesIt` cover the first two fixes, `SwitchoverBesideAnEmptySiteUsesNoGeneration` and `RestartWithoutASiteDoesNotRepeatTheBranchOfItsUnnoticedPromotion` the third.
 
+The new etcd was also run on real processes: `c` was paused during two forced failovers, all etcd members were founded anew, and `c` and then a seeded `a` were forced. `nextval` repeated 1,895,825,408 before the fix, and not after it.
+
 **Tests.** `SiteThatLostItsDiskDoesNotRepeatTheBranchOfAnUnnoticedPromotion`, `test_copies_of_a_promoted_database_skip_the_values_of_lost_commits`, `RestoreKeepsTheBranchOfAForcedPromotionThatPrecedesItsTarget` and `NewStoreIssuesNoGenerationOfTheLostOne`.
