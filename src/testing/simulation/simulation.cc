@@ -82,6 +82,7 @@ class Simulation {
   }
 
   void run_phases(const SimulationOptions& options) {
+    if (options.first_redo_offset != RedoOffset{}) reset_streams(options.first_redo_offset);
     operator_.start_initialization();
     faults_.wait_for_complete_cluster();
     create_schema();
@@ -142,6 +143,10 @@ class Simulation {
     result.commit_count =
         std::ranges::count(history_.attempts, CommitOutcome::kCommitted, &CommitAttempt::outcome);
     result.read_count = history_.reads.size();
+    for (const auto& [site, status] : operator_.get_status().state.statuses) {
+      for (const StreamPosition& tail : status.get_tails())
+        result.max_redo_offset = std::max(result.max_redo_offset, tail.offset);
+    }
     result.branch_counts = log_.get_branch_counts();
   }
 
@@ -235,6 +240,16 @@ class Simulation {
     return await_result<Result<typename Request::Response>>(
                [&](auto callback) { clients_.get_client(address).send_request(request, 5s, callback); })
         .value_or(make_error(ErrorCode::kTimeout, "no response"));
+  }
+
+  // Lets the streams of all sites, which are still empty, start at `offset`.
+  void reset_streams(RedoOffset offset) {
+    const size_t stream_count =
+        std::ranges::max(cluster_.get_settings().sites, {}, &SiteTopology::instance_count).instance_count;
+    const ResetStreams request{.checkpoint = {.starts = std::vector<StreamPosition>(stream_count, {offset})},
+                               .discards_pages = true};
+    for (const std::string& site : cluster_.list_sites())
+      wait_for("the reset of site " + site, [&] { return send_request({site}, request).has_value(); });
   }
 
   bool try_value_check(const std::string& site) try {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/base/identifiers.h"
 #include "common/base/mutation.h"
 #include "common/base/time.h"
 
@@ -45,6 +46,7 @@ struct SimulationOptions {
   bool has_index_workload = false;  // An IndexWorkload runs beside the payments.
   bool has_clock_steps = false;     // Wall clocks step beside the random faults.
   bool has_site_d = false;          // A fourth site is the second listed standby.
+  RedoOffset first_redo_offset;     // Of every stream. A multiple of kFrameAlignment.
   // If false, a run with a mutation skips ProtectionChecker, so that the scenario's own check must detect it.
   bool checks_protection_of_mutation = true;
 };
@@ -62,6 +64,7 @@ struct SimulationResult {
   Duration simulated_time{};
   uint64_t commit_count = 0;
   uint64_t read_count = 0;
+  RedoOffset max_redo_offset;              // Of the tails of all sites.
   std::vector<BranchCount> branch_counts;  // Ascending by name.
 };
 

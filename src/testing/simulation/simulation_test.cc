@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "testing/simulated_environment/environment.h"
 #include "testing/simulation/seed_runner.h"
 
 namespace redoguard {
@@ -52,6 +53,19 @@ TEST(SimulationTest, FixedSeedsKeepThePromisesAndReachRareBranches) {
                            "deleting unused pages"}) {
     EXPECT_GT(branch_counts[name], 0) << name;
   }
+}
+
+// A database of 3 TB has written more than this to each stream.
+TEST(SimulationTest, RedoOffsetsCross32Bits) {
+  constexpr uint64_t kThreshold = uint64_t{1} << 32;
+  RedoOffset max_offset;
+  const auto check_result = [&](const SimulationResult& result) {
+    EXPECT_EQ(result.failure, "") << "seed=" << result.seed;
+    max_offset = std::max(max_offset, result.max_redo_offset);
+    return true;
+  };
+  run_seeds({.first_redo_offset = {kThreshold - 64 * kKibibyte}}, 10, kJobCount, check_result);
+  EXPECT_GT(max_offset.value, kThreshold + kMebibyte);
 }
 
 // Within one process, heap addresses and with them the iteration order of hash maps differ between the runs.
