@@ -1,8 +1,17 @@
 """Open bugs in SQL. The last statement of each case must give PostgreSQL's result, or 0A000."""
 
+import psycopg
 import pytest
 
 CASES = {
+    "$user does not find a schema that is created after SET ROLE": [
+        "CREATE ROLE difference_owner SUPERUSER",
+        "SET ROLE difference_owner",
+        "CREATE SCHEMA difference_owner",
+        'SET search_path = "$user", differences',
+        "SELECT current_schema()::text",
+    ],
+    "PL/pgSQL accepts a duplicate declaration": ["DO $$ DECLARE a int; a int; BEGIN END $$"],
     "CREATE TABLE AS refuses the NULL of an outer join for a NOT NULL domain": [
         "CREATE DOMAIN required AS int NOT NULL",
         "CREATE TABLE codes (code required)",
@@ -57,3 +66,28 @@ def test_open_difference(comparison, name):
     comparison.run_setup("ROLLBACK")
     if comparison.differences:
         raise DifferenceFound(comparison.differences)
+
+
+@pytest.mark.xfail(strict=True, raises=DifferenceFound, reason="the session takes the value before the check")
+def test_refused_insert_takes_no_sequence_value(shared_cluster):
+    insert = "INSERT INTO revoked.payments DEFAULT VALUES"
+    with shared_cluster.connect("a.1") as connection:
+        connection.execute(
+            """CREATE ROLE revoked_clerk; CREATE SCHEMA revoked;
+            CREATE TABLE revoked.payments (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY);
+            GRANT USAGE ON SCHEMA revoked TO revoked_clerk;
+            GRANT INSERT ON revoked.payments TO revoked_clerk"""
+        )
+        try:
+            for statement in ("SET ROLE revoked_clerk", insert, insert, "RESET ROLE"):
+                connection.execute(statement)
+            connection.execute("REVOKE INSERT ON revoked.payments FROM revoked_clerk")
+            connection.execute("SET ROLE revoked_clerk")
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                connection.execute(insert)
+            connection.execute("RESET ROLE")
+            next_id = connection.execute(insert + " RETURNING id").fetchone()[0]
+        finally:
+            connection.execute("RESET ROLE; DROP SCHEMA revoked CASCADE; DROP ROLE revoked_clerk")
+    if next_id != 3:
+        raise DifferenceFound(f"next_id={next_id}")
