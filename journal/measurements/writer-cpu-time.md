@@ -1,11 +1,11 @@
 # The writer's CPU time: deleted prefetches, stalled loads and descents
 
-At saturation the one executing writer took 7.7 µs per payment of the main job, and 50 µs per call of the ledger. The targets are 4.5 and 33 µs. **Neither is met by these changes**, which remove about a sixth and an estimated tenth.
+At saturation the one executing writer took 7.7 µs per payment of the main job, and 50 µs per call of the ledger. The targets are 4.5 and 33 µs. **Neither is met by these changes**, which remove about a sixth of the first. A call has 6% fewer instructions, and its gain on a cluster is not resolved.
 The rest needs a profile-guided build and [a second thread](../decisions/dividing-the-writer.md).
 
 ## Method
 
-All figures here are from a **busy machine** (load 50 to 140 on 32 virtual cores) with **storage in memory**. The speed of a core changed by 40% between runs, so `executor_benchmark`'s time for the execution
+Except for [one series](#on-a-quiet-machine), the figures are from a **busy machine** (load 50 to 140 on 32 virtual cores) with **storage in memory**. The speed of a core changed by 40% between runs, so `executor_benchmark`'s time for the execution
 is divided by its time for a session's step in the same run, which these changes hardly touch. Instructions are from Callgrind. Shares are from `perf record -e cpu-clock -g`, and hot instructions from the same samples.
 For the ledger, a temporary variant of `executor_benchmark` called the function on pages in one array, with messages of 40 bytes.
 
@@ -42,8 +42,15 @@ On a cluster, one run each. The rates differ with the machine's load, so only th
 | Locating a row during its statement | 11.5 | 6.5 | 19.5 | 16.0 |
 | Writer µs per commit | 15.2 | 12.4 | 143 | 126 |
 
+Two alternating pairs on four shared cores did not resolve a gain: `five-rows` took 14.6 and 13.0 µs before, and 11.1 and 13.5 after; the ledger 101 and 101 before, and 84 and 107 after.
+
 **[The 7% that 0.8.0 had lost](cost-of-0.8.0.md) were most probably the deleted prefetches, not its fixes.** The program of 0.7.0 has the call of `Node::prefetch_entries`, and that of c8854e96 does not, although the source of the descent
 asks for it in both. The check of encoded rows was only 82 of a payment's 19,500 instructions on the writer, and the work meters showed on no hot instruction. Both remain.
+
+## On a quiet machine
+
+Three runs of 4 s of `zipf` with 150,000/s offered, TLS and storage in memory, before the last change of the leaf cache. The writer took **7.1, 6.9 and 7.1 µs**, and 120,190, 122,376 and 124,706 payments/s committed.
+The session threads, 95% busy, are now the limit. Earlier series at saturation had 8.4 to 8.8 µs and at most 114,000/s. They did not alternate with this one, and lack the changes of the sessions, the log and apply that this build has.
 
 ## What did not help
 
