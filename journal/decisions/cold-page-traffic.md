@@ -64,12 +64,15 @@ In a profile of the main job, LZ4 took 14% of the threads of apply and page stor
 | With `memcpy` | 0.98, 0.87, 0.75 |
 | And a prefetch of each list's end | 0.87, 0.82, 0.63 |
 
+On a quiet machine at 60,000/s, with storage in memory, these and the end of LZ4 on fast links together lowered the threads of apply and page storage from 26.0, 22.7 and 21.6 µs per payment to 22.5, 20.2 and 19.5.
+The first pair had much steal. **The floor of 4 µs is far away;** the rest is spread over many functions and the kernel.
+
 zstd takes a tenth of those threads, to decompress the records. That stays, because compressed records are the stored format.
 
 ## Buckets
 
 They formed at a thirty-second of `cache_size`, while the writer caches five eighths, and cost it up to 14%. A fixed higher limit would leave ten trees of a quarter of the cache each missing for ever. So the limit is the writer's capacity,
-and falls to the old one while more than one program in 16 loads a page into the full cache.
+and falls to the old one while more than one program in 16 loads a page into the full cache. That weight is an estimate, and the gain was not timed by itself.
 
 ## Not done
 
@@ -77,7 +80,47 @@ and falls to the old one while more than one program in 16 loads a page into the
   It interferes with the read-ahead of large transactions in small caches.
 - **A miss still takes three serial round trips:** to the page's home, to the applier, and to storage. The first could overlap the others, if a grant carried the SCN of the last release by another writer.
 
-## Questions for separate machines
+## On separate machines
+
+The questions were:
 
 1. What share of the cached rate do the same machines commit with pages at 15 times the cache, before and after these changes, and what limits it then?
 2. What is the latency of a commit at a low rate, before and after the change of its round trips?
+
+Ten virtual machines of 8 cores: one for the storage of a and of b, one for each of their 4 + 1 instances, one for site c at 30 ms, and two for the clients. TLS, virtual disks, Zipf accounts and messages of 4,000 characters, on 3,600 connections
+that dropped a payment after 200 ms. Traffic passed through tunnels, with round trips of 2 to 6 ms. **The hosts were noisy:** a machine waited for up to 4.6 of its 8 cores, and that changed from run to run. Each figure is one run of 10 or 12 s, and bench verified all of them.
+"Before" is commit 4c991880, and "after" f5cff261. 65 million accounts take 1.9 GB.
+
+| Instances of a | Pages | Before, payments/s | After |
+|---|---|---|---|
+| 4 | Cached | 45,568 | 30,959; 31,878 on 6,000 connections |
+| 4 | 15 times the cache of 128 MiB | 16,222 | 10,433; 14,793 |
+| 2 | Cached | | 29,381 |
+| 2 | 15 times the cache of 128 MiB | 12,876 | 12,870 |
+| 2 | 3.7 times the cache of 512 MiB | 18,496 | 22,476 |
+
+**The target of 80% is missed, at 34 to 48% of the same build's cached rate, and these runs show no gain in rate.** With four instances the old build was faster, also with cached pages; with two, the new one was equal or faster. The applier's machine had a steal of about 2.5 cores in the slower cached and cold runs in which it was sampled, against 1 to 1.6 in the faster ones.
+Runs were too few to separate the builds from the hosts. On one quiet machine the cached latency did not change.
+
+Bytes vary less. These are the ranges of the samples of 5 s under full load, with two instances:
+
+| | 128 MiB, before | After | 512 MiB, before | After |
+|---|---|---|---|---|
+| Out of a's storage, MB/s | 178 to 234 | 94 to 101 | 181 to 231 | 75 to 95 |
+| Into a's applier, MB/s, with its clients' traffic | 209 to 264 | 132 to 137 | 219 to 278 | 122 to 154 |
+| Into; out of b's applier, MB/s | 42 to 98; 17 to 41 | 32 to 47; 8 to 17 | 93 to 103; 43 to 47 | 37 to 58; 12 to 13 |
+| Disk reads on a, MB/s | 171 to 225 | 221 to 239 | 175 to 227 | 179 to 224 |
+| Busy: a's disk; its page thread; the writer | 70; 58; 63% | 72; 77; 71% | 70; 69; 60% | 71; 79; 61% |
+
+1. **Wrong guess: the applier's link was not the only limit.** Its input fell by almost half, and the rate stayed. The disk serves about 25,000 reads and 12,000 writes per second in both builds, and the page thread of storage, which now compresses, and the writer are close behind.
+2. **The second disk read did not go away here,** although it does in the unit test, and on one machine the bytes imply 60% fewer merge reads. A page goes to the change buffer as before while the applier's cache is short of space, so the probable cause is that page writes were saturated. That was not traced.
+3. **The writer takes about 50 µs per payment with 128 MiB, against 11 µs with cached pages.** It decrypts, decompresses and copies each page on its one thread, and exchanges three ownership messages for it. 60,000/s needs that work on another thread, and several page threads in storage.
+
+The latency at 500/s, p50 / p99 in ms, alternating on 10,000 accounts for 4 s each:
+
+| Build | | | |
+|---|---|---|---|
+| c8854e96 | 65.9 / 202 | 25.3 / 88 | 37.4 / 157 |
+| 4c991880, in which the executor probes for all origins | 27.0 / 74 | 28.5 / 75 | 28.1 / 88 |
+
+The noise exceeds any difference. That change removed no round trip, and was reverted for its latency on one machine.
