@@ -24,7 +24,7 @@ Found by the testers of functions, queries and access, all models, and by `test_
 |---|---|
 | Dependents 1048, 1052, 1110 | The two bugs of keys above |
 | Dependents 1002, 1024, 1081 | One statement drops a key and then its foreign key. PostgreSQL insists on the other order, and the result is valid. The test already allowed that for a dropped column, and now does for the constraint |
-| PL/pgSQL 70027 | After `rr := ra` has changed the type of a `record`, PostgreSQL's cached plan fails with 42804, and a handler rolls the block back. RedoGuard plans again. With the handler printing `SQLERRM`, PostgreSQL names that cause |
-| PL/pgSQL 5021 | `INSERT ... SELECT id % 7 ... ON CONFLICT DO NOTHING` without `ORDER BY` keeps whichever of two rows comes first |
+| PL/pgSQL 70027, 81012, 81081 | After `rr := ra` has changed the type of a `record`, PostgreSQL's cached plan fails with 42804, and a handler rolls the block back. RedoGuard plans again. With the handler printing `SQLERRM`, PostgreSQL names that cause |
+| PL/pgSQL 5021, 80012, 81087 | An `INSERT ... SELECT` or a `PERFORM` without `ORDER BY` depends on the order of its rows. With `ORDER BY`, both servers agree |
 | Triggers 90073 | A `MERGE` queues a statement-level `UPDATE OF v` trigger, and a `SET NULL` action then updates another column of that table. RedoGuard fires it and PostgreSQL does not, probably because the action cancels the queued call. Not changed |
 | PL/pgSQL 70007 | Did not differ when it ran again |
