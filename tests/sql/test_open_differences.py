@@ -45,6 +45,11 @@ CASES = {
         "FOR id IN SELECT nextval('ids') FROM generate_series(1, 1000) LOOP EXIT; END LOOP; END $$",
         "SELECT currval('ids') < 1000",
     ],
+    "TRUNCATE accepts a table with an open cursor": [
+        "CREATE TABLE payments (id int)",
+        "DECLARE pending CURSOR FOR SELECT id FROM payments",
+        "TRUNCATE payments",
+    ],
     "a cursor without a table does not stream": [
         "DECLARE numbers CURSOR FOR SELECT n, repeat('x', 1000) FROM generate_series(1, 100000) n",
         "FETCH 1 FROM numbers",
