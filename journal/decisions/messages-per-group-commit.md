@@ -38,8 +38,12 @@ the executor's log is 95% busy at 60,000/s with a p99 below 9 ms, and 76 to 90% 
 | That, and origins move their group commits to their answers to the executor | 7.2/12.9; 6.5/28.1; 6.4/10.6 | 35 to 37 | Not in the history |
 | That, and the standby's ingest has a loop of its own, which was 64% busy | 6.6/26.6; 6.7/10.8; 6.6/10.7 | | Not in the history |
 | The executor probes, and compresses records above 16 KiB on another loop | 6.9/12.5; 7.0/12.8; 6.9/11.7 | 34 to 35; 68% | 3d9b8ae3, with 32 KiB |
+| Each origin probes, third series | **6.0/10.1; 5.8/9.1; 5.6/8.2** | 52; 95% | |
+| The executor probes, origins delegate with each answer to it, and records above 32 KiB are compressed on another loop | 6.3/10.1; 6.2/11.0; 6.4/34.2 | 34 to 37; 76% | 50cea608 |
+| That, with 6 instead of 12 µs of interval per transaction of the backlog | 6.0/9.1; 6.0/10.7; 5.8/9.5 | 39 to 41; 87% | Not in the history |
 
-Commit 50cea608 lets an origin delegate its probes with each answer to the executor, to remove two of the waits below. It passed the simulator and a history with faults, and was reverted with the rest before it was timed.
+The last row nearly recovers the latency and still saves 12 µs, so it is where a next attempt should start. At 100,000/s it had 9.0/19.3, 9.2/87.8 and 9.4/19.2 ms, without a run of the origins' probes beside it.
+The kept changes were timed only on top of the executor's probes.
 
 ### The probe
 
