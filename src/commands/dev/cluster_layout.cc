@@ -52,7 +52,8 @@ std::string format_settings(const ClusterLayout& layout, const MachineSize& mach
       {"initial_synchronous_standby", "b"},
       {"cache_size", format_exact_size(round_up(cache_size, 64 * kMebibyte))},
       {"redo_retention", "8GiB"},
-      {"session_threads", std::to_string(std::clamp(machine.core_count / 16, 1U, 8U))},
+      {"session_threads",
+       std::to_string(std::clamp(machine.core_count / (layout.shares_all_cores ? 10 : 16), 1U, 8U))},
       {"apply_threads", std::to_string(std::clamp(machine.core_count / 8, 1U, 8U))},
       {"client_tls", "false"}};
   for (const auto& [key, value] : layout.settings) settings[key] = value;
