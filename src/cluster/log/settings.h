@@ -19,7 +19,7 @@ struct LogSettings {
   Duration group_commit_interval = 700us;
   // With a backlog the interval is this time for each of its transactions, up to the maximum. The messages
   // that this saves shorten the queues by more than the interval grows.
-  Duration group_commit_time_per_transaction = 12us;
+  Duration group_commit_time_per_transaction = 6us;
   Duration max_backlog_group_commit_interval = 2ms;
   // The longest time between two frames of a stream. It bounds how early the time of a loss report can be.
   Duration heartbeat_interval = 600ms;
