@@ -136,7 +136,9 @@ TEST_P(SkipLockedTest, ClaimAndItsRepetitionsDoNotLoadSkippedRows) {
   holder.run_query("COMMIT");
   EXPECT_EQ(worker.run_query("UPDATE jobs SET run_count = 1 WHERE id IN (1900, 2900)"), "C(UPDATE 2) Z(T)");
   expect_commit(worker);
-  if (!GetParam()) EXPECT_EQ(engine_.get_counters().snapshot_count, snapshot_count);
+  if (!GetParam()) {
+    EXPECT_EQ(engine_.get_counters().snapshot_count, snapshot_count);
+  }
 }
 
 TEST_P(SkipLockedTest, WriteWithoutReturningChangesTheRowsThatItHasLocked) {
