@@ -97,6 +97,27 @@ def test_skip_locked_and_nowait_as_in_postgresql(shared_cluster: Cluster, postgr
         assert list_available_rows(holder, worker) == expected_results
 
 
+def claim_invalid_locked_row(holder: Connection, worker: Connection) -> None:
+    holder.execute("CREATE TABLE tasks (amount text); INSERT INTO tasks VALUES ('1'), ('x')")
+    try:
+        with holder.transaction():
+            holder.execute("SELECT FROM tasks WHERE amount = 'x' FOR UPDATE")
+            with pytest.raises(psycopg.errors.InvalidTextRepresentation):
+                worker.execute("SELECT amount::int FROM tasks FOR UPDATE SKIP LOCKED")
+    finally:
+        holder.execute("DROP TABLE tasks")
+
+
+def test_skip_locked_reports_the_error_of_a_locked_row(
+    shared_cluster: Cluster, postgres: PostgresServer
+) -> None:
+    with postgres.connect() as holder, postgres.connect() as worker:
+        claim_invalid_locked_row(holder, worker)
+    for instance in ("a.1", "a.2", "a.3", "a.4"):
+        with shared_cluster.connect("a.2") as holder, shared_cluster.connect(instance) as worker:
+            claim_invalid_locked_row(holder, worker)
+
+
 def test_advisory_lock_is_exclusive_across_instances(shared_cluster: Cluster) -> None:
     instances = ["a.1", "a.2", "a.3", "a.4"]
 

@@ -141,6 +141,53 @@ TEST_P(SkipLockedTest, ClaimAndItsRepetitionsDoNotLoadSkippedRows) {
   }
 }
 
+TEST_P(SkipLockedTest, ErrorOfARowIsReportedWhetherOrNotItIsLocked) {
+  for (const char* locked_ids : {"0", "11", "13", "11, 12, 13, 14, 15, 16"}) {
+    WireClient holder = lock_jobs(locked_ids);
+    for (const char* query : {"SELECT id FROM jobs WHERE 1 / (id - 13) < 9 FOR UPDATE SKIP LOCKED",
+                              "SELECT 1 / (id - 13) FROM jobs FOR UPDATE SKIP LOCKED",
+                              "SELECT id FROM jobs ORDER BY 1 / (id - 13) LIMIT 1 FOR UPDATE SKIP LOCKED",
+                              "DELETE FROM jobs WHERE id IN (SELECT id FROM jobs WHERE 1 / (id - 13) < 9 FOR "
+                              "UPDATE SKIP LOCKED)"}) {
+      SCOPED_TRACE(fmt::format("locked_ids={} query={}", locked_ids, query));
+      WireClient worker = begin_transaction();
+      EXPECT_THAT(fetch_rows(worker, query), EndsWith("22012"));
+      worker.run_query("ROLLBACK");
+    }
+    holder.run_query("ROLLBACK");
+  }
+}
+
+TEST_P(SkipLockedTest, CommitRepeatsTheHandledErrorsAndSideEffectsOfUnclaimedRows) {
+  ASSERT_EQ(
+      fetch_committed_rows("CREATE TABLE visits (id int);"
+                           "CREATE FUNCTION visit_job(job_id int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN "
+                           "INSERT INTO visits VALUES (job_id); RETURN job_id < 13; END $$;"
+                           "CREATE FUNCTION claim_jobs() RETURNS void LANGUAGE plpgsql AS $$ BEGIN "
+                           "PERFORM 1 / (id - 13) FROM jobs FOR UPDATE SKIP LOCKED;"
+                           "EXCEPTION WHEN division_by_zero THEN INSERT INTO visits VALUES (0); END $$"),
+      "");
+  const WireClient holder = lock_jobs("15, 16");
+  for (const auto& [query, expected_count] :
+       {std::pair("SELECT id FROM jobs WHERE visit_job(id) FOR UPDATE SKIP LOCKED", "6"),
+        std::pair("SELECT visit_job(id) FROM jobs FOR UPDATE SKIP LOCKED", "6"),
+        std::pair("SELECT claim_jobs()", "1")}) {
+    SCOPED_TRACE(query);
+    WireClient worker = begin_transaction();
+    EXPECT_THAT(worker.run_query(query), EndsWith("Z(T)"));
+    expect_commit(worker);
+    EXPECT_EQ(fetch_committed_rows("SELECT count(*) FROM visits; DELETE FROM visits"), expected_count);
+  }
+  // The commit does not evaluate the select list for a row that is added after the last claimed one.
+  WireClient worker = begin_transaction();
+  EXPECT_EQ(
+      fetch_rows(worker, "SELECT visit_job(id) FROM jobs WHERE id NOT IN (15, 16) FOR UPDATE SKIP LOCKED"),
+      "t t f f");
+  EXPECT_EQ(fetch_committed_rows("INSERT INTO jobs VALUES (17)"), "");
+  expect_commit(worker);
+  EXPECT_EQ(fetch_committed_rows("SELECT count(*) FROM visits"), "4");
+}
+
 TEST_P(SkipLockedTest, WriteWithoutReturningChangesTheRowsThatItHasLocked) {
   WireClient holder = lock_jobs("11");
   WireClient worker = begin_transaction();

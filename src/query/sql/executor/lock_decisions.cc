@@ -18,7 +18,7 @@ uint64_t hash_lock_request(const Table& table, ByteSpan key, LockStrength streng
 
 size_t LockDecisions::start_clause() {
   has_clause_ = recorded_.empty();
-  return recorded_.empty() ? SIZE_MAX : recorded_.size() / sizeof(uint64_t);
+  return recorded_.empty() || repeats_full_scan() ? SIZE_MAX : recorded_.size() / sizeof(uint64_t);
 }
 
 bool LockDecisions::try_lock_row(RowLockObserver* observer, const Table& table, ByteSpan key,
@@ -38,7 +38,8 @@ bool LockDecisions::try_lock_row(RowLockObserver* observer, const Table& table, 
 bool LockDecisions::is_row_skipped(RowLockObserver* observer, const Table& table, ByteSpan key,
                                    LockStrength strength) const {
   if (recorded_.empty()) return observer != nullptr && observer->is_row_unavailable(table, key, strength);
-  return !is_recorded(hash_lock_request(table, key, strength, LockWaitPolicy::kSkipLocked));
+  return !repeats_full_scan() &&
+         !is_recorded(hash_lock_request(table, key, strength, LockWaitPolicy::kSkipLocked));
 }
 
 Bytes LockDecisions::encode_hashes() {
@@ -47,7 +48,7 @@ Bytes LockDecisions::encode_hashes() {
   hashes.erase(std::ranges::unique(hashes).begin(), hashes.end());
   Bytes encoded;
   for (const uint64_t hash : hashes) encoded.append(get_object_bytes(hash));
-  encoded.push_back('\0');
+  encoded.push_back(requires_full_scan_ ? '\1' : '\0');
   return encoded;
 }
 

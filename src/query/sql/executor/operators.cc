@@ -2,6 +2,8 @@
 
 #include "query/sql/executor/operators.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "query/sql/executor/lock_decisions.h"
 #include "query/sql/executor/partition_scan.h"
 #include "query/sql/executor/row_sorter.h"
@@ -113,22 +115,32 @@ bool lock_current_row(const Execution& execution, const RowLock& lock) {
 bool produce_rows(const OperatorRun& run, const LockNode& locking) {
   // A repetition of SKIP LOCKED stops at its last row, so its cost does not grow with the rows added since.
   size_t remaining_count = SIZE_MAX;
+  LockDecisions* decisions = run.execution.context.lock_decisions;
   for (const RowLock& lock : locking.locks) {
-    LockDecisions* decisions = run.execution.context.lock_decisions;
     if (lock.wait_policy == LockWaitPolicy::kWait || decisions == nullptr) continue;
     const size_t max_row_count = decisions->start_clause();
-    if (lock.wait_policy == LockWaitPolicy::kSkipLocked && locking.has_distinct_rows)
+    if (lock.wait_policy == LockWaitPolicy::kSkipLocked && locking.has_distinct_rows &&
+        !locking.has_volatile_filter)
       remaining_count = max_row_count;
   }
   if (remaining_count == 0) return true;
   bool needs_more_rows = true;
+  bool is_last_row_skipped = false;
+  bool is_running_input = true;
+  // A repetition must also reach an error or a side effect of a row that this run has not locked.
+  const absl::Cleanup record_scan_extent = [&] {
+    if (decisions != nullptr && (is_running_input || (is_last_row_skipped && locking.is_volatile)))
+      decisions->require_full_scan();
+  };
   run.run_input(0, [&] {
-    if (!std::ranges::all_of(locking.locks,
-                             [&](const RowLock& lock) { return lock_current_row(run.execution, lock); }))
-      return true;
-    needs_more_rows = run.consume_row();
-    return needs_more_rows && --remaining_count > 0;
+    is_running_input = false;
+    is_last_row_skipped = !std::ranges::all_of(
+        locking.locks, [&](const RowLock& lock) { return lock_current_row(run.execution, lock); });
+    if (!is_last_row_skipped) needs_more_rows = run.consume_row();
+    is_running_input = true;
+    return is_last_row_skipped || (needs_more_rows && --remaining_count > 0);
   });
+  is_running_input = false;
   return needs_more_rows;
 }
 

@@ -126,7 +126,9 @@ struct DistinctNode {
 
 struct LockNode {
   std::vector<RowLock> locks;
-  bool has_distinct_rows = false;  // Each input row is another row of one table.
+  bool has_distinct_rows = false;    // Each input row is another row of one table.
+  bool has_volatile_filter = false;  // Any stored function counts, because it may raise a notice.
+  bool is_volatile = false;          // Likewise, for the other expressions of its query.
 };
 
 struct LimitNode {

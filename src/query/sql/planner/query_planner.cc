@@ -25,15 +25,26 @@ RegisterSet list_set_results(std::span<const SetFunction> functions) {
   return registers;
 }
 
-// Lets the table scan of `node` omit the rows that `lock` would skip. The caller ensures that the expressions
-// above the scan have no side effects.
+// Whether `expression` may raise an error for only some rows.
+bool may_fail_for_row(const Expression& expression) {
+  if (expression.is_invariant) return false;
+  return expression.kind == ExpressionKind::kCall || expression.kind == ExpressionKind::kNullableCall ||
+         expression.kind == ExpressionKind::kExternal ||
+         std::ranges::any_of(expression.arguments, may_fail_for_row);
+}
+
+// Lets the table scan of `node` omit the rows that `lock` would skip, unless that could hide an error. The
+// caller ensures that the query has no side effects.
 void push_down_skip_locked(const RowLock& lock, PlanNode& node) {
   if (lock.wait_policy != LockWaitPolicy::kSkipLocked || lock.table->partition_key) return;
-  if (std::holds_alternative<ProjectNode>(node.operation) || std::holds_alternative<SortNode>(node.operation))
+  const auto* projection = std::get_if<ProjectNode>(&node.operation);
+  if (projection != nullptr && std::ranges::any_of(projection->values, may_fail_for_row)) return;
+  if (projection != nullptr || std::holds_alternative<SortNode>(node.operation))
     return push_down_skip_locked(lock, node.inputs.front());
   auto* scan = std::get_if<TableScanNode>(&node.operation);
   if (scan != nullptr && scan->row_key_register == lock.row_key_register &&
-      !(scan->source.filter && has_side_effects(*scan->source.filter)))
+      !(scan->source.filter &&
+        (has_side_effects(*scan->source.filter) || may_fail_for_row(*scan->source.filter))))
     scan->source.skip_locked_strength = lock.strength;
 }
 
@@ -63,6 +74,12 @@ class ClausePlanner {
     const bool has_distinct_rows = query_.sources.size() == 1 &&
                                    query_.sources[0].kind == SourceKind::kTable &&
                                    query_.set_functions.empty();
+    const auto may_raise_notice = [this](const Expression& expression) {
+      return !planner_.binder.functions.empty() && contains_kind(expression, ExpressionKind::kExternal);
+    };
+    const bool has_volatile_filter =
+        query_.filter && (has_side_effects(*query_.filter) || may_raise_notice(*query_.filter));
+    const bool is_volatile = query_.is_volatile || std::ranges::any_of(query_.targets, may_raise_notice);
     LateProjection late = postpone_targets(required);
     early_registers.insert(late.inputs.begin(), late.inputs.end());
     PlanNode node = plan_projection(std::move(early_registers));
@@ -75,8 +92,11 @@ class ClausePlanner {
       node = add_projection(std::move(node), std::move(late.set_functions), std::move(late.targets));
     if (has_distinct_rows && query_.locks.size() == 1 && !query_.is_volatile)
       push_down_skip_locked(query_.locks.front(), node);
-    if (!query_.locks.empty())
-      node = planner_.make_node(LockNode{std::move(query_.locks), has_distinct_rows}, std::move(node));
+    if (!query_.locks.empty()) {
+      node = planner_.make_node(
+          LockNode{std::move(query_.locks), has_distinct_rows, has_volatile_filter, is_volatile},
+          std::move(node));
+    }
     if (query_.offset.kind == ExpressionKind::kNull && query_.limit.kind == ExpressionKind::kNull)
       return node;
     LimitNode limit{std::move(query_.offset), std::move(query_.limit)};
