@@ -8,6 +8,7 @@
 #include "query/session/errors.h"
 #include "query/session/session_control.h"
 #include "query/sql/executor/copy.h"
+#include "query/sql/executor/row_write_observer.h"
 #include "query/sql/table/table.h"
 
 namespace redoguard {
@@ -26,7 +27,7 @@ class DiscardingSink final : public sql::RowSink {
 };
 
 // Finds the last duplicate key of a write, and reports its rows to the suspended queries of the transaction.
-class WriteObserver final : public sql::RowLockObserver {
+class WriteObserver final : public sql::RowWriteObserver {
  public:
   explicit WriteObserver(Transaction& transaction) : transaction_(transaction) {}
 
@@ -252,8 +253,9 @@ uint64_t SnapshotExecution::run_executor(ByteSpan parameters, const RunContext& 
   sql::ExecutionContext execution_context = make_execution_context();
   execution_context.lock_observer = observer;
   if (plan_.kind >= sql::StatementKind::kCreateTable) {
-    transaction_.visit_write_sets(
-        [this](WriteSet& writes) { writes.add_schema_change(transaction_.last_savepoint_number); });
+    transaction_.visit_write_sets([this](WriteSet& writes) {
+      writes.add_schema_change(plan_.kind, transaction_.last_savepoint_number);
+    });
   }
   const uint64_t row_count = executor_->execute_plan(plan_, parameters, run, execution_context, *this);
   if (request_.statement->is_write) {

@@ -2,6 +2,7 @@
 
 #include <absl/hash/hash.h>
 
+#include "query/sql/executor/row_write_observer.h"
 #include "query/sql/table/table.h"
 
 namespace redoguard {
@@ -23,7 +24,12 @@ void WriteSet::add_row(const sql::Table& table, ByteSpan key, uint64_t savepoint
   if (tracks_rows_) add_hash(hash_row_key(table.tree, key), savepoint_number);
 }
 
-void WriteSet::add_schema_change(uint64_t savepoint_number) { add_hash(kSchemaChangeHash, savepoint_number); }
+void WriteSet::add_schema_change(sql::StatementKind kind, uint64_t savepoint_number) {
+  if (kind == sql::StatementKind::kCreateIndex || kind == sql::StatementKind::kDropIndex) return;
+  add_hash(
+      kind == sql::StatementKind::kCreateTable ? hash_table_name(sql::kTableListName) : kSchemaChangeHash,
+      savepoint_number);
+}
 
 void WriteSet::roll_back_to_savepoint(uint64_t savepoint_number) {
   for (; !entries_.empty() && entries_.back().savepoint_number >= savepoint_number; entries_.pop_back())

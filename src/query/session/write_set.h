@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "query/sql/functions/row_lock_observer.h"
+#include "query/sql/parser/statement.h"
 
 namespace redoguard {
 
@@ -16,8 +17,8 @@ class WriteSet {
   explicit WriteSet(bool tracks_rows) : tracks_rows_(tracks_rows) {}
 
   void add_row(const sql::Table& table, ByteSpan key, uint64_t savepoint_number);
-  // Counts as a write of every table, but of no row.
-  void add_schema_change(uint64_t savepoint_number);
+  // Counts as a write of every table that a statement of `kind` could change, but of no row.
+  void add_schema_change(sql::StatementKind kind, uint64_t savepoint_number);
   // Forgets the writes since the creation of that savepoint.
   void roll_back_to_savepoint(uint64_t savepoint_number);
 

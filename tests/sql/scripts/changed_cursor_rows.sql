@@ -94,3 +94,29 @@ TRUNCATE balances
 unsupported: FETCH amounts
 ROLLBACK
 SELECT * FROM balances ORDER BY id
+-- A row that a write only locks, a new table and a new index change nothing that a cursor reads.
+CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'
+CREATE TRIGGER skip_row BEFORE UPDATE OR DELETE ON instructions FOR EACH ROW WHEN (OLD.id > 2) EXECUTE FUNCTION skip_row()
+BEGIN
+DECLARE pending CURSOR FOR SELECT id FROM instructions ORDER BY id FOR UPDATE
+DECLARE amounts CURSOR FOR SELECT get_amount(id) FROM instructions ORDER BY id
+FETCH pending
+FETCH amounts
+INSERT INTO instructions (id) VALUES (2) ON CONFLICT (id) DO UPDATE SET is_settled = true WHERE instructions.id < 0
+UPDATE instructions SET is_settled = true WHERE id = 3
+DELETE FROM instructions WHERE id = 4
+CREATE TABLE report (id int)
+CREATE TABLE copied_balances AS SELECT * FROM balances
+CREATE INDEX ON report (id)
+FETCH ALL pending
+FETCH ALL amounts
+COMMIT
+-- A new table can hide the one that the function has read.
+CREATE SCHEMA other
+BEGIN
+SET LOCAL search_path = other, script
+DECLARE amounts CURSOR FOR SELECT get_amount(id) FROM instructions ORDER BY id
+FETCH amounts
+CREATE TABLE balances (id int, amount int)
+unsupported: FETCH amounts
+ROLLBACK

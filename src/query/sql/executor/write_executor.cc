@@ -4,6 +4,7 @@
 #include "query/sql/executor/hidden_changes.h"
 #include "query/sql/executor/operators.h"
 #include "query/sql/executor/partition_scan.h"
+#include "query/sql/executor/row_write_observer.h"
 #include "query/sql/executor/trigger_executor.h"
 #include "query/sql/planner/row_update.h"
 #include "query/sql/table/index_entry.h"
@@ -214,7 +215,7 @@ class RowWriter {
   void delete_row(ByteSpan key) {
     const bool has_triggers = !target_.triggers.empty();
     if (has_triggers && !fire_before_triggers(key, nullptr))
-      return execution_.record_row_lock(table_, key, LockStrength::kUpdate);
+      return lock_unchanged_row(key, LockStrength::kUpdate);
     const uint64_t event_count = buffers_.references.get_added_count();
     if (!table_.referenced_columns.empty()) buffers_.references.record_change(table_, row_, nullptr);
     if (has_triggers) queue_after_row_triggers(execution_, target_, row_, nullptr, event_count);
@@ -271,8 +272,12 @@ class RowWriter {
           return index.is_unique && index.is_plain() &&
                  std::ranges::any_of(index.columns, is_assigned, &IndexColumn::column_index);
         });
-    execution_.record_row_lock(table_, key,
-                               may_change_key ? LockStrength::kUpdate : LockStrength::kNoKeyUpdate);
+    lock_unchanged_row(key, may_change_key ? LockStrength::kUpdate : LockStrength::kNoKeyUpdate);
+  }
+
+  void lock_unchanged_row(ByteSpan key, LockStrength strength) const {
+    if (dynamic_cast<const RowWriteObserver*>(execution_.context.lock_observer) == nullptr)
+      execution_.record_row_lock(table_, key, strength);
   }
 
   void erase_row(ByteSpan key) {

@@ -7,6 +7,7 @@
 #include "query/sql/executor/deferred_check.h"
 #include "query/sql/executor/hidden_changes.h"
 #include "query/sql/executor/query_state.h"
+#include "query/sql/executor/row_write_observer.h"
 #include "query/sql/table/partition_bounds.h"
 #include "query/sql/types/array.h"
 
@@ -393,6 +394,10 @@ uint64_t RoutineFrame::run_sql(const PreparedSql& prepared, RowVisitor visit_row
   if (context.lock_observer != nullptr && is_inside_volatile_function(caller_)) {
     for (const PlanTable& used : prepared.plan->body->tables)
       context.lock_observer->record_volatile_read(*used.table);
+    const std::string& path_prefix = function_.search_path_prefix;
+    if (root_plan_.kind == StatementKind::kSelect && !prepared.plan->body->tables.empty() &&
+        !path_prefix.empty() && get_search_path(path_prefix).schemas.size() > 1)
+      context.lock_observer->record_volatile_read({.name = std::string(kTableListName)});
   }
   VisitingSink sink(visit_row);
   return caller_.query->get_nested_executor().execute_nested_plan(
