@@ -190,15 +190,22 @@ public class JdbcChecks {
     connection.setAutoCommit(false);
     connection.createStatement().execute(
         "CREATE FUNCTION jdbc_add(a int, b int) RETURNS int LANGUAGE sql AS 'SELECT a + b';"
+        + "CREATE FUNCTION jdbc_is_past(moment timestamptz) RETURNS bool LANGUAGE sql AS 'SELECT moment < now()';"
         + "CREATE FUNCTION jdbc_count(OUT count bigint, key int, OUT note text) LANGUAGE sql "
         + "AS $$ UPDATE jdbc_rows SET n = n + 1 WHERE id = key RETURNING n, 'counted' $$");
     CallableStatement sum = connection.prepareCall("{? = call jdbc_add(?, least(10, 20))}");
+    // A Timestamp has no declared type, so the driver asks for the description of the named statement.
+    CallableStatement isPast = connection.prepareCall("{? = call jdbc_is_past(?)}");
     CallableStatement count = connection.prepareCall("{call public.jdbc_count(?, ?, ?)}");
     for (int index = 1; index <= EXECUTION_COUNT; ++index) {
       sum.registerOutParameter(1, Types.INTEGER);
       sum.setInt(2, index);
       sum.execute();
       expectEqual(index + 10, sum.getInt(1));
+      isPast.registerOutParameter(1, Types.BOOLEAN);
+      isPast.setTimestamp(2, new Timestamp(0));
+      isPast.execute();
+      expectEqual(true, isPast.getBoolean(1));
       count.registerOutParameter(1, Types.BIGINT);
       count.setInt(2, 1);
       count.registerOutParameter(3, Types.VARCHAR);

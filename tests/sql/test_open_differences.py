@@ -96,3 +96,17 @@ def test_refused_insert_takes_no_sequence_value(shared_cluster):
             connection.execute("RESET ROLE; DROP SCHEMA revoked CASCADE; DROP ROLE revoked_clerk")
     if next_id != 3:
         raise DifferenceFound(f"next_id={next_id}")
+
+
+@pytest.mark.xfail(strict=True, raises=DifferenceFound, reason="setval is recorded when its statement ends")
+def test_failed_statement_keeps_its_setval(comparison):
+    comparison.run_setup(
+        "BEGIN", "CREATE SCHEMA differences", "CREATE SEQUENCE differences.ids", "SAVEPOINT before_setval"
+    )
+    statement = "SELECT setval('differences.ids', 100), 1 / n FROM generate_series(0, 0) n"
+    assert comparison.compare_statement(statement).sqlstate == "22012"
+    comparison.run_setup("ROLLBACK TO before_setval")
+    assert not comparison.differences
+    comparison.run_setup("SELECT nextval('differences.ids')", "ROLLBACK")
+    if comparison.differences:
+        raise DifferenceFound(comparison.differences)

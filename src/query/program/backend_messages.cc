@@ -103,10 +103,10 @@ void append_parameter_status(std::string_view name, std::string_view value, Byte
   end_message(length_offset, output);
 }
 
-void append_parameter_description(std::span<const sql::TypeId> types, Bytes& output) {
+void append_parameter_description(std::span<const uint32_t> type_oids, Bytes& output) {
   const size_t length_offset = begin_message(BackendMessage::kParameterDescription, output);
-  append_int16(types.size(), output);
-  for (const sql::TypeId type : types) append_int32(sql::get_type_oid(type), output);
+  append_int16(type_oids.size(), output);
+  for (const uint32_t type_oid : type_oids) append_int32(type_oid, output);
   end_message(length_offset, output);
 }
 

@@ -58,7 +58,7 @@ void append_message(BackendMessage type, ByteSpan body, Bytes& output);
 // An ErrorResponse or a NoticeResponse.
 void append_report(Severity severity, const sql::SqlError& error, Bytes& output);
 void append_parameter_status(std::string_view name, std::string_view value, Bytes& output);
-void append_parameter_description(std::span<const sql::TypeId> types, Bytes& output);
+void append_parameter_description(std::span<const uint32_t> type_oids, Bytes& output);
 void append_row_description(std::span<const sql::ResultColumn> columns, FormatCodes formats, Bytes& output);
 void append_copy_response(BackendMessage type, const sql::Plan& plan, Bytes& output);
 // The CopyOutResponse and the header line of COPY TO.

@@ -17,6 +17,7 @@ struct PreparedStatement {
   bool is_replaceable = false;  // The client may consider it absent, so a Parse of its name is no error.
   bool needs_planning = false;  // No program has confirmed `plan`, and the client has not seen it.
   std::shared_ptr<SessionMemory::Reservation> memory;
+  std::vector<size_t> void_parameter_indexes;  // They are described as void, and bound as text.
 };
 
 // The result of a cursor WITH HOLD.

@@ -261,6 +261,7 @@ void Session::add_prepared_statement(std::string_view name, std::string_view que
   if (call) {
     query = call->text;
     type_oids = call->type_oids;
+    prepared->void_parameter_indexes = call->void_parameter_indexes;
   }
   prepared->statement = context_.environment.parser.parse_prepared_statement(query);
   if (prepared->statement) {
@@ -430,7 +431,10 @@ void Session::append_result_description(const PreparedStatement& prepared, Forma
 
 void Session::describe_statement(std::string_view name) {
   const PreparedStatement& prepared = *get_prepared_statement(name);
-  append_parameter_description(prepared.parameter_types, context_.output);
+  std::vector<uint32_t> type_oids(prepared.parameter_types.size());
+  std::ranges::transform(prepared.parameter_types, type_oids.begin(), sql::get_type_oid);
+  for (const size_t index : prepared.void_parameter_indexes) type_oids.at(index) = sql::kVoidOid;
+  append_parameter_description(type_oids, context_.output);
   append_result_description(prepared, {});
 }
 

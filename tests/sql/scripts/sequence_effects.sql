@@ -43,3 +43,25 @@ ROLLBACK
 -- Nor does the error that ends a transaction.
 SELECT setval('numbers', 1000); SELECT 1 / 0
 SELECT nextval('numbers')
+-- A rolled-back setval can move into the values that are reserved for forced failovers.
+CREATE TABLE tickets (id serial, small_id smallserial, large_id bigserial); INSERT INTO tickets DEFAULT VALUES
+BEGIN; SELECT setval('tickets_id_seq', 2000000000), setval('tickets_small_id_seq', 30000, false), setval('tickets_large_id_seq', 9000000000000000000)
+ROLLBACK
+INSERT INTO tickets DEFAULT VALUES RETURNING *
+BEGIN; SELECT setval('tickets_small_id_seq', 32767)
+ROLLBACK
+SELECT nextval('tickets_small_id_seq')
+-- The rewrite of a table can call lastval, with the same privilege.
+SELECT nextval('numbers')
+ALTER TABLE tickets ADD COLUMN batch_id bigint DEFAULT lastval()
+SELECT batch_id FROM tickets
+BEGIN
+CREATE ROLE sequence_clerk; GRANT ALL ON SCHEMA script TO sequence_clerk; ALTER TABLE tickets OWNER TO sequence_clerk; SAVEPOINT attempt
+SET LOCAL ROLE sequence_clerk; ALTER TABLE tickets ADD COLUMN copied_id bigint DEFAULT lastval()
+ROLLBACK TO attempt
+GRANT SELECT ON numbers TO sequence_clerk; SET LOCAL ROLE sequence_clerk; ALTER TABLE tickets ADD COLUMN copied_id bigint DEFAULT lastval()
+SELECT copied_id FROM tickets
+-- The privilege on a sequence with two later restarts is unknown.
+RESET ROLE; ALTER SEQUENCE numbers RESTART 2000; ALTER SEQUENCE numbers RESTART 3000; SET LOCAL ROLE sequence_clerk
+unsupported: SELECT lastval()
+ROLLBACK

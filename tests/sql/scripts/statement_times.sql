@@ -17,3 +17,14 @@ INSERT INTO events VALUES (5, now())
 INSERT INTO events VALUES (6); COMMIT
 SELECT id, rank() OVER (ORDER BY created_at) FROM events
 SELECT 1; SELECT statement_timestamp() = now()
+-- A statement on a partitioned table has its time in a check of only the partition.
+CREATE TABLE jobs (day int, state int, created_at timestamptz) PARTITION BY RANGE (day)
+CREATE TABLE first_jobs PARTITION OF jobs FOR VALUES FROM (0) TO (10)
+ALTER TABLE first_jobs ADD CHECK (created_at <= clock_timestamp())
+BEGIN
+SELECT 1
+INSERT INTO jobs VALUES (1, 1, clock_timestamp())
+UPDATE jobs SET state = 2
+INSERT INTO jobs SELECT 2, 3, created_at FROM jobs
+COMMIT
+SELECT day, state FROM jobs

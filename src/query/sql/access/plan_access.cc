@@ -69,13 +69,18 @@ void authorize_plan(const PlanAccess& access, uint64_t catalog_version_id, RoleI
 void authorize_sequence_read(TreeStore& store, uint64_t sequence_id, RoleId role_id) {
   const RoleRights rights(store, role_id);
   if (rights.is_superuser) return;
+  bool has_restarted_sequence = false;
   for (const CatalogObject& object : list_objects(store)) {
     if (object.name.kind != ObjectKind::kSequence) continue;
     const auto sequence = decode_record<SequenceDefinition>(object.definition);
     if (sequence.id == sequence_id || sequence.previous_id == sequence_id)
       return require_privilege(store, rights, {SecurableKind::kSequence, object.name.name},
                                privilege::kUsage | privilege::kSelect);
+    has_restarted_sequence |= sequence.previous_id != 0;
   }
+  // A definition has no identifier from before its last restart.
+  if (has_restarted_sequence)
+    throw_unsupported("lastval of a sequence that has since been dropped, or set or restarted twice");
   throw_error(sqlstate::kObjectNotInPrerequisiteState, "lastval is not yet defined in this session");
 }
 

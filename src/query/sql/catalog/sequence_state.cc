@@ -50,11 +50,8 @@ struct RemainingPositions {
   std::optional<SequenceShare> share;  // The next one of the branch, if it begins before the limit.
 };
 
-RemainingPositions find_remaining_positions(TreeStore& store, const SequenceDefinition& sequence,
+RemainingPositions find_remaining_positions(SequenceState state, const SequenceDefinition& sequence,
                                             const HistoryBranch& branch) {
-  SequenceState state = find_sequence_state(store, sequence.id)
-                            .value_or(SequenceState{sequence.initial_value, sequence.is_initial_value_used,
-                                                    sequence.root_branch, sequence.initial_value});
   // A database that a release up to 0.7.0 has restored divides the remaining values anew.
   if (state.branch.database_tag != branch.database_tag) {
     state.origin = state.value;
@@ -73,6 +70,21 @@ RemainingPositions find_remaining_positions(TreeStore& store, const SequenceDefi
   std::optional<SequenceShare> share = find_next_positions(division, branch, available.begin, step);
   if (share && share->begin >= available.end) share.reset();
   return {state, direction, step, available, share};
+}
+
+RemainingPositions find_remaining_positions(TreeStore& store, const SequenceDefinition& sequence,
+                                            const HistoryBranch& branch) {
+  const SequenceState initial_state{sequence.initial_value, sequence.is_initial_value_used,
+                                    sequence.root_branch, sequence.initial_value};
+  return find_remaining_positions(find_sequence_state(store, sequence.id).value_or(initial_state), sequence,
+                                  branch);
+}
+
+// Whether values remain after `state`, all of which belong to other branches than `branch`.
+bool is_beyond_last_share(const SequenceState& state, const SequenceDefinition& sequence,
+                          const HistoryBranch& branch) {
+  const RemainingPositions remaining = find_remaining_positions(state, sequence, branch);
+  return !sequence.is_cyclic && !remaining.share && remaining.available.begin < remaining.available.end;
 }
 
 }  // namespace
@@ -152,6 +164,10 @@ void skip_sequence_values(TreeStore& store, const NamedSequence& sequence, bool 
   if (!is_ahead || value < definition.minimum || value > definition.maximum) return;
   state.value = value;
   state.is_used = is_used;
+  // Like a committed setval, it then divides the rest of the range anew.
+  if (is_beyond_last_share(state, definition, branch)) state.origin = value;
+  // Only the root has a share of a small rest, so another branch keeps its position.
+  if (is_beyond_last_share(state, definition, branch)) return;
   put_derived_row(store, make_state_key(definition.id), encode_record(state));
 }
 

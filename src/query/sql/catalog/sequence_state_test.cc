@@ -23,6 +23,13 @@ class SequenceStateTest : public testing::Test {
     return range;
   }
 
+  void skip_values(int64_t value, const HistoryBranch& branch) {
+    pages_.run_transaction(0, [&] {
+      TreeStore store(pages_.get_context());
+      skip_sequence_values(store, {sequence_, {}}, true, value, true, branch);
+    });
+  }
+
   // Each call has a state of its own, like a site that has lost all reservations.
   std::vector<SequenceRange> exhaust_sequence(const HistoryBranch& branch) {
     ++sequence_.id;
@@ -93,6 +100,22 @@ TEST_F(SequenceStateTest, RestoredDatabaseContinuesAndDividesTheRest) {
   EXPECT_GT(promoted_value, INT32_MAX / 4 * 3);
   EXPECT_EQ(reserve_values({5, 0, 0}).first_value, promoted_value + 10);
   EXPECT_GT(reserve_values({5, 1, 1}).first_value, promoted_value + (INT32_MAX - promoted_value) / 4 * 3);
+}
+
+TEST_F(SequenceStateTest, SkipBeyondTheShareDividesTheRest) {
+  constexpr int64_t kValue = 2'000'000'000;
+  skip_values(kValue, {});
+  EXPECT_EQ(reserve_values({}).first_value, kValue + 1);
+  EXPECT_GT(reserve_values({0, 1, 1}).first_value, kValue + (INT32_MAX - kValue) / 4 * 3);
+}
+
+TEST_F(SequenceStateTest, SkipLeavesAPromotedBranchAShare) {
+  const HistoryBranch branch{0, 1, 1};
+  const int64_t first_value = reserve_values(branch).first_value;
+  skip_values(INT32_MAX - 100, branch);
+  EXPECT_EQ(reserve_values(branch).first_value, first_value + 10);
+  skip_values(2'100'000'000, branch);
+  EXPECT_GT(reserve_values(branch).first_value, 2'100'000'000);
 }
 
 struct OlderRecord {

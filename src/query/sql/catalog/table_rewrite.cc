@@ -1,7 +1,9 @@
 #include "query/sql/catalog/table_rewrite.h"
 
+#include "query/sql/access/plan_access.h"
 #include "query/sql/catalog/pending_change.h"
 #include "query/sql/functions/functions.h"
+#include "query/sql/functions/sequence_source.h"
 #include "query/sql/table/large_value_store.h"
 #include "query/sql/table/row_codec.h"
 #include "query/sql/table/row_constraints.h"
@@ -32,6 +34,35 @@ void check_domains(const Table& table, const Evaluator& evaluator) {
   }
 }
 
+// Is the external evaluator of `context` during its lifetime, so that a new column's value can call lastval.
+class RewriteEvaluator final : ExternalEvaluator {
+ public:
+  RewriteEvaluator(TreeStore& store, ExecutionContext& context)
+      : store_(store), context_(context), outer_evaluator_(context.external_evaluator) {
+    context.external_evaluator = this;
+  }
+  RewriteEvaluator(const RewriteEvaluator&) = delete;
+  RewriteEvaluator& operator=(const RewriteEvaluator&) = delete;
+  ~RewriteEvaluator() override { context_.external_evaluator = outer_evaluator_; }
+
+ private:
+  Value evaluate_external(const Expression& /*expression*/, const Evaluator& /*evaluator*/) override {
+    throw_unsupported("a subquery or a catalog function in the rewrite of a table");
+  }
+
+  void authorize_last_value() override {
+    const uint64_t sequence_id = context_.sequences->get_last_sequence_id();
+    if (sequence_id == authorized_sequence_id_) return;
+    authorize_sequence_read(store_, sequence_id, context_.role_id);
+    authorized_sequence_id_ = sequence_id;
+  }
+
+  TreeStore& store_;
+  ExecutionContext& context_;
+  ExternalEvaluator* outer_evaluator_;
+  std::optional<uint64_t> authorized_sequence_id_;
+};
+
 }  // namespace
 
 bool has_all_pages(TreeStore& store, const TreeId& tree) {
@@ -50,6 +81,7 @@ void copy_table_rows(TreeStore& store, const Table& source, const Table& target,
   uint32_t random_call_count = 0;
   for (const TableChange::ColumnSource& column : columns)
     number_random_calls(expressions.emplace_back(column.value), random_call_count);
+  RewriteEvaluator rewrite_evaluator(store, context);
   LargeValueStore large_values;
   large_values.attach_run(&store.get_run(), source.tree, context.work_meter);
   Arena arena;

@@ -10,8 +10,6 @@
 namespace redoguard::sql {
 namespace {
 
-constexpr uint32_t kVoidOid = 2278;
-
 // The index of the first argument in `SELECT * FROM name (`, or nullopt.
 std::optional<size_t> find_call_arguments(std::span<const Token> tokens) {
   if (tokens.size() < 3 || !tokens[0].is_word("select") || !tokens[1].is_symbol('*') ||
@@ -53,6 +51,7 @@ std::optional<CallWithoutVoid> remove_void_arguments(std::string_view query,
     if (const size_t parameter = find_parameter_index(argument);
         parameter < type_oids.size() && type_oids[parameter] == kVoidOid) {
       call.type_oids[parameter] = get_type_oid(TypeId::kText);
+      call.void_parameter_indexes.push_back(parameter);
     } else {
       arguments.emplace_back(get_source_text(argument));
     }

@@ -11,9 +11,12 @@
 
 namespace redoguard::sql {
 
+inline constexpr uint32_t kVoidOid = 2278;
+
 struct CallWithoutVoid {
   std::string text;
   std::vector<uint32_t> type_oids;  // The omitted parameters remain, as text.
+  std::vector<size_t> void_parameter_indexes;
 };
 
 // nullopt unless `query` starts like such a call and has a void parameter. Throws SqlError.

@@ -86,7 +86,9 @@ void Planner::open_write_target(const PgQuery__RangeVar& relation, Source& sourc
   // Its bounds are in the catalog, which only such a plan can read while it holds a row.
   if (source.table->partition && source.table->partition->is_default) plan.is_simple = false;
   binder.access.add_write_target(*source.table);
-  if (std::ranges::any_of(source.table->checks, reads_statement_time, &CheckConstraint::condition))
+  // The plan does not know the checks of the partitions, which can read the statement's time too.
+  if (source.table->partition_key ||
+      std::ranges::any_of(source.table->checks, reads_statement_time, &CheckConstraint::condition))
     plan.random_call_count = std::max<uint32_t>(plan.random_call_count, 1);
 }
 
