@@ -17,4 +17,16 @@ The translator of 0.7.0 stays in the program. Both marks are `Since<7>` fields, 
 **Limit.** The list of new forms comes from the changes of the binder and from running the SQL scripts on both releases. It is matched on the parse tree, so a pattern that is not a literal escapes it, and `substring` with three arguments is refused unless one is evidently a number. My first list missed `USING (value)`, a frame offset in double precision and a pattern in a column, which a rollback to 0.7.0 showed. A function body can still use
 a statement that fails only when 0.7.0 runs it, such as a variable of type `regclass`. Views and functions store no results, so their patterns follow the corrections, as queries do.
 
-**Tests.** `test_definitions_mean_the_same_in_both_releases_or_fail`, `FunctionWithAmbiguousParameterNumbersRaisesAnError`, `PatternsThatCountAsUnchangedHaveEqualResults`, and with the program of 0.7.0 `test_stored_definitions_and_backups_do_not_change_their_meaning`.
+**A second test**, by another model, found holes and two regressions of this fix:
+
+| Effect | Cause | Fix |
+|---|---|---|
+| A view silently lost rows or returned NULL | `value` of an outer query now named the column of `jsonb_array_elements`, and `substring(x, '1', '4')` became `SIMILAR` | Views have a mark too. Without it, such an expression raises 0A000 when it is evaluated, so that the catalog stays readable and the view can be replaced |
+| A view made `pg_attribute` or `pg_dump` fail | `value` had become ambiguous, or `e.e` unknown, which proves that 0.7.0 created it | It keeps that meaning, and `pg_get_viewdef` spells out the former column name. `table.value` is accepted before the finalization |
+| An index with `\Y` admitted duplicates | The list of changed patterns lacked it | It is compared |
+| `ATTACH PARTITION` refused an equal check (regression) | Marks and subscripts were compared | Checks and generated columns are also compared as if both were new. Indexes are not, because a plan would read old entries through the new index of the parent |
+| A domain refused values for ever (regression) | Its check was compared, and a used domain cannot be created again | Undone: it stores no results, so it follows the corrections |
+
+Functions with the first two forms stay open, as does a repeated sequence share after the loss of etcd; see docs/known-issues.md.
+
+**Tests.** `test_views_keep_their_meaning_or_fail`, `test_definitions_from_before_the_finalization_stay_usable`, `NonBoundaryCountsAsChanged`, `test_definitions_mean_the_same_in_both_releases_or_fail`, `FunctionWithAmbiguousParameterNumbersRaisesAnError`, `PatternsThatCountAsUnchangedHaveEqualResults`, and with the program of 0.7.0 `test_stored_definitions_and_backups_do_not_change_their_meaning`.

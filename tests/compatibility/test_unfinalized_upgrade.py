@@ -94,6 +94,38 @@ def test_definitions_mean_the_same_in_both_releases_or_fail(output_directory):
         assert connection.execute("SELECT subtract(5, 3)").fetchall() == [(5,)]
 
 
+def test_definitions_from_before_the_finalization_stay_usable(output_directory):
+    columns = "(id int, name text CONSTRAINT valid CHECK (name ~* '^[a-z]'))"
+    with run_archive(output_directory / "cluster", 6) as cluster, cluster.connect("b.1") as connection:
+        connection.execute(
+            rf"""CREATE TABLE old_parent {columns} PARTITION BY RANGE (id); CREATE TABLE old_child {columns};
+            CREATE DOMAIN chinese_name AS text CHECK (VALUE ~ '^[\x4e00-\x9fa5]+$');
+            CREATE TABLE payees (name chinese_name, value int, items jsonb);
+            CREATE VIEW payee_items AS SELECT p.value, item FROM payees p, jsonb_array_elements(items) item"""
+        )
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="upgrade finalize"):
+            connection.execute(
+                "CREATE VIEW elements AS WITH payees AS (SELECT * FROM jsonb_array_elements('[1]'))"
+                " SELECT payees.value FROM payees"
+            )
+        cluster.run_command("upgrade", "finalize")
+        connection.execute("INSERT INTO payees VALUES ('联合', 5, '[1]')")
+        with pytest.raises(psycopg.errors.CheckViolation):
+            connection.execute("INSERT INTO payees VALUES ('N00')")
+        assert connection.execute("SELECT * FROM payee_items").fetchall() == [(5, 1)]
+        connection.execute(
+            f"""CREATE TABLE new_parent {columns} PARTITION BY RANGE (id); CREATE TABLE new_child {columns};
+            CREATE TABLE other_child {columns.replace("a-z", "b-z")};
+            ALTER TABLE old_parent ATTACH PARTITION new_child FOR VALUES FROM (0) TO (9);
+            ALTER TABLE new_parent ATTACH PARTITION old_child FOR VALUES FROM (0) TO (9);
+            CREATE VIEW new_rules AS SELECT substring('1', '1', '4'),
+                (SELECT value FROM jsonb_array_elements(items) item) FROM payees"""
+        )
+        with pytest.raises(psycopg.errors.DatatypeMismatch):
+            connection.execute("ALTER TABLE old_parent ATTACH PARTITION other_child DEFAULT")
+        assert connection.execute("SELECT * FROM new_rules").fetchall() == [("1", 1)]
+
+
 def compute_crc32c(content):
     checksum = 0xFFFFFFFF
     for byte in content:

@@ -124,3 +124,73 @@ def test_stored_definitions_and_backups_do_not_change_their_meaning(output_direc
         for scn, expected_code in ((previous_scn, 0), (finalized_scn, 1)):
             arguments = ["restore", backup_directory, "--test", "--to-scn", str(scn)]
             assert run_release(deployment, PREVIOUS_RELEASE, *arguments).returncode == expected_code
+
+
+@contextlib.contextmanager
+def connect_after_upgrade(output_directory, monkeypatch, definitions):
+    """Creates the table `orders` and `definitions` with the previous release."""
+    monkeypatch.setenv("REDOGUARD_BINARY", str(PREVIOUS_RELEASE))
+    with contextlib.ExitStack() as stack:
+        deployment = Deployment(stack, output_directory, {"a": 1})
+        deployment.execute_statement(
+            "a.1",
+            "CREATE TABLE orders (code text, value int, items jsonb);"
+            f"INSERT INTO orders VALUES ('ICBC01', 500, '[1]'); {definitions}",
+        )
+        monkeypatch.setenv("REDOGUARD_BINARY", str(CURRENT_RELEASE))
+        install_release(deployment, "a", CURRENT_RELEASE)
+        deployment.execute_statement("a.1", "SELECT 1")
+        with open_connection(deployment.get_endpoint("a.1"), deployment.credentials) as connection:
+            yield connection
+
+
+@pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")
+def test_views_keep_their_meaning_or_fail(output_directory, monkeypatch):
+    kept_views = {
+        "order_items": ("SELECT value, item FROM orders, jsonb_array_elements(items) AS item", (500, 1)),
+        "order_values": ("SELECT value FROM orders, jsonb_array_elements((items))", (500,)),
+        "elements": ("SELECT e.e FROM orders, jsonb_array_elements(items) e", (1,)),
+    }
+    condition = "EXISTS (SELECT FROM jsonb_array_elements_text(items) item WHERE {}::int > 100 * item::int)"
+    replaced_views = {
+        "large_orders": (f"SELECT code FROM orders WHERE {condition}", "value", "orders.value", "ICBC01"),
+        "banks": ("SELECT substring(code, {}) FROM orders", "'1', '4'", "1, 4", "ICBC"),
+    }
+    checked_columns = "(id int, body jsonb CONSTRAINT valid CHECK (body[0] IS NOT NULL))"
+    definitions = [f"CREATE TABLE parent {checked_columns} PARTITION BY RANGE (id)"]
+    definitions += [f"CREATE VIEW {name} AS {query}" for name, (query, _) in kept_views.items()]
+    for name, (query, implicit_text, _, _) in replaced_views.items():
+        definitions.append(f"CREATE VIEW {name} AS {query.format(implicit_text)}")
+    with connect_after_upgrade(output_directory, monkeypatch, ";".join(definitions)) as connection:
+        assert connection.execute("SELECT * FROM information_schema.columns").fetchall()
+        queries = dict(connection.execute("SELECT viewname, definition FROM pg_views").fetchall())
+        for name, (_, expected_row) in kept_views.items():
+            for query in (f"SELECT * FROM {name}", queries[name]):
+                assert connection.execute(query).fetchall() == [expected_row]
+        for name, (query, _, explicit_text, expected_value) in replaced_views.items():
+            with pytest.raises(psycopg.errors.FeatureNotSupported, match=f'view "{name}"'):
+                connection.execute(f"SELECT * FROM {name}")
+            connection.execute(f"CREATE OR REPLACE VIEW {name} AS {query.format(explicit_text)}")
+            assert connection.execute(f"SELECT * FROM {name}").fetchall() == [(expected_value,)]
+        connection.execute(
+            f"CREATE TABLE child {checked_columns}; ALTER TABLE parent ATTACH PARTITION child DEFAULT"
+        )
+
+
+@pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.UndefinedFunction, reason="docs/known-issues.md")
+def test_view_with_an_outer_value_of_another_type_keeps_the_catalog_readable(output_directory, monkeypatch):
+    view = """CREATE VIEW large_orders AS SELECT code FROM orders
+        WHERE EXISTS (SELECT FROM jsonb_array_elements(items) item WHERE value > 100)"""
+    with connect_after_upgrade(output_directory, monkeypatch, view) as connection:
+        assert connection.execute("SELECT * FROM information_schema.columns").fetchall()
+
+
+@pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_function_with_quoted_positions_keeps_its_meaning_or_fails(output_directory, monkeypatch):
+    function = """CREATE FUNCTION get_bank(text) RETURNS text LANGUAGE sql
+        AS $$SELECT substring($1, '1', '4')$$"""
+    with connect_after_upgrade(output_directory, monkeypatch, function) as connection:
+        with contextlib.suppress(psycopg.errors.FeatureNotSupported):
+            assert connection.execute("SELECT get_bank(code) FROM orders").fetchall() == [("ICBC",)]

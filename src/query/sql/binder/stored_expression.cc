@@ -185,9 +185,8 @@ std::string describe_definition(const Table& table, ExpressionUse use) {
       "constraint", "the default of column", "generated column", "", "trigger", "index", "index"};
   // It is compared with the expressions of other tables.
   if (use.kind == ExpressionUse::kConversion) return "a definition";
-  return fmt::format("{} \"{}\" of {}", kKinds.at(use.kind),
-                     use.column != nullptr ? use.column->name : use.object_name,
-                     table.name.empty() ? "a domain" : "table " + table.name);
+  return fmt::format("{} \"{}\" of table {}", kKinds.at(use.kind),
+                     use.column != nullptr ? use.column->name : use.object_name, table.name);
 }
 
 }  // namespace
@@ -232,6 +231,16 @@ Expression load_expression(const Table& table, const StoredExpression& stored, E
   return expression;
 }
 
+StoredExpression apply_current_rules(const Table& table, StoredExpression stored) {
+  std::vector<UsedObject> used_objects = stored.used_objects;
+  UsedObjectResolver objects(used_objects, nullptr, /*is_stored=*/true);
+  const auto ignore_timestamp = [](std::string_view /*text*/) { return int64_t{0}; };
+  stored.text = replace_jsonb_subscripts(table, stored.text, {ExpressionUse::kConversion},
+                                         {ignore_timestamp, &objects});
+  stored.uses_current_pattern_rules.value = true;
+  return stored;
+}
+
 std::vector<TypeId> infer_parameter_types(const Table& table, const StoredExpression& stored,
                                           const Column* assigned_column) {
   std::vector<UsedObject> used_objects = stored.used_objects;
@@ -250,8 +259,10 @@ std::vector<TypeId> infer_parameter_types(const Table& table, const StoredExpres
 Table make_domain_table(Type base_type) { return {.columns = {{"value", base_type}}}; }
 
 Expression load_domain_check(const CheckDefinition& check, const Expression& value) {
-  Expression condition =
-      load_expression(make_domain_table(value.type), check.condition, {.object_name = check.name});
+  // It stores no results, and its domain cannot be created again while a column has that type.
+  StoredExpression stored = check.condition;
+  stored.uses_current_pattern_rules.value = true;
+  Expression condition = load_expression(make_domain_table(value.type), stored, {});
   substitute_value(condition, value);
   return condition;
 }

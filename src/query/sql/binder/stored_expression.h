@@ -40,6 +40,8 @@ void rebind_expression(const Table& table, ExpressionUse use, const ExpressionEn
                        StoredExpression& stored);
 [[nodiscard]] Expression load_expression(const Table& table, const StoredExpression& stored,
                                          ExpressionUse use);
+// What a new definition with the text of `stored` would store, whichever release has stored it.
+[[nodiscard]] StoredExpression apply_current_rules(const Table& table, StoredExpression stored);
 // The types that the parameters $n in `stored` get from their positions.
 [[nodiscard]] std::vector<TypeId> infer_parameter_types(const Table& table, const StoredExpression& stored,
                                                         const Column* assigned_column);

@@ -33,6 +33,15 @@ bool are_equivalent_definitions(const Table& columns, const StoredExpression& fi
                         load_expression(columns, second, {ExpressionUse::kConversion}));
 }
 
+// Also true for equal texts of different releases. That suffices for checks and generated columns, of which
+// each partition evaluates its own, but not for indexes, which a plan chooses by those of the parent.
+bool are_equivalent_declarations(const Table& columns, const StoredExpression& first,
+                                 const StoredExpression& second) {
+  if (are_equivalent_definitions(columns, first, second)) return true;
+  return are_equivalent_definitions(columns, apply_current_rules(columns, first),
+                                    apply_current_rules(columns, second));
+}
+
 // Empty for any other expression than a column name.
 std::string_view get_bound_keyword(const Node& node) {
   return node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF && node.column_ref->n_fields == 1
@@ -65,8 +74,8 @@ void check_attached_columns(const TableDefinition& table, const Table& columns,
                           &ColumnDefinition::name))
     throw_unsupported("a partition whose columns have another order than those of its parent");
   for (size_t index = 0; index < table.columns.size(); ++index) {
-    if (!are_equivalent_definitions(columns, table.columns[index].generation,
-                                    parent.columns[index].generation)) {
+    if (!are_equivalent_declarations(columns, table.columns[index].generation,
+                                     parent.columns[index].generation)) {
       throw_error(sqlstate::kDatatypeMismatch,
                   R"(column "{}" in child table has a conflicting generation expression)",
                   table.columns[index].name);
@@ -257,7 +266,7 @@ void DefinitionEditor::attach_to_parent(const TableDefinition& parent,
     const auto check = std::ranges::find(definition_.checks, expected.name, &CheckDefinition::name);
     if (check == definition_.checks.end())
       throw_error(sqlstate::kDatatypeMismatch, "child table is missing constraint \"{}\"", expected.name);
-    if (!are_equivalent_definitions(get_columns(), check->condition, expected.condition)) {
+    if (!are_equivalent_declarations(get_columns(), check->condition, expected.condition)) {
       throw_error(sqlstate::kDatatypeMismatch,
                   R"(child table "{}" has different definition for check constraint "{}")",
                   definition_.get_local_name(), expected.name);
@@ -309,7 +318,7 @@ void DefinitionEditor::inherit_check(const CheckDefinition& parent_check, bool i
   const auto check = std::ranges::find(definition_.checks, parent_check.name, &CheckDefinition::name);
   StoredExpression condition = parent_check.condition;
   if (check != definition_.checks.end() &&
-      are_equivalent_definitions(get_columns(), check->condition, condition)) {
+      are_equivalent_declarations(get_columns(), check->condition, condition)) {
     check->is_pending |= must_be_valid && !check->is_valid;
     return;
   }

@@ -1,11 +1,13 @@
 #include "query/sql/catalog/pg_objects.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 
 #include "query/sql/access/access_catalog.h"
 #include "query/sql/catalog/name_qualifier.h"
 #include "query/sql/catalog/pg_routines.h"
 #include "query/sql/catalog/pg_triggers.h"
+#include "query/sql/catalog/previous_syntax.h"
 #include "query/sql/catalog/sequence_state.h"
 #include "query/sql/parser/name_replacer.h"
 #include "query/sql/planner/plan.h"
@@ -177,8 +179,9 @@ void add_comments(SystemRowWriter& writer) {
 
 std::vector<Column> list_query_columns(SystemSchema& schema, const std::string& query) {
   const RunContext& run = schema.get_store().get_run();
+  // Planning uses other stores.
+  const absl::Cleanup attach_run = [&] { schema.get_store().attach_run(run); };
   const PlanPointer plan = PlanCache().get_plan(query, {}, run);
-  schema.get_store().attach_run(run);  // Planning has used other stores.
   std::vector<Column> columns;
   columns.reserve(plan->columns.size());
   for (const ResultColumn& column : plan->columns) columns.push_back({column.name, column.type});
@@ -356,12 +359,19 @@ std::vector<Column> list_view_columns(SystemSchema& schema, const QualifiedName&
 std::string format_view_query(SystemExecution& execution, const NamedObject& view) {
   const auto record = decode_record<ViewRecord>(view.definition);
   const SearchPath path = execution.get_search_path();
-  const std::string query = qualify_view_query(record, path, [&execution](const ObjectName& relation) {
+  std::string query = qualify_view_query(record, path, [&execution](const ObjectName& relation) {
     return list_column_names(list_view_columns(execution.schema, relation.name));
   });
-  if (list_column_names(list_query_columns(execution.schema, make_search_path_prefix(path) + query)) ==
-      record.column_names)
-    return fmt::format(" {};", query);
+  std::vector<Column> columns;
+  try {
+    columns = list_query_columns(execution.schema, make_search_path_prefix(path) + query);
+  } catch (const SqlError& error) {
+    // The column names of release 0.7.0 are valid only inside a stored view.
+    if (error.code != sqlstate::kAmbiguousColumn && error.code != sqlstate::kUndefinedColumn) throw;
+    query = add_previous_column_names(std::move(query));
+    columns = list_query_columns(execution.schema, make_search_path_prefix(path) + query);
+  }
+  if (list_column_names(columns) == record.column_names) return fmt::format(" {};", query);
   std::vector<std::string> names(record.column_names.size());
   std::ranges::transform(record.column_names, names.begin(), format_identifier);
   return fmt::format(" SELECT {0} FROM ({1}) {2}({0});", fmt::to_string(fmt::join(names, ", ")), query,

@@ -1,10 +1,14 @@
 #include "query/sql/catalog/previous_syntax.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "query/sql/functions/previous_regex.h"
 #include "query/sql/parser/scanner.h"
+#include "query/sql/routine/function_statements.h"
 
 namespace redoguard::sql {
 namespace {
@@ -142,6 +146,28 @@ void require_previous_with_order(const PgQuery__WithClause* clause) {
   }
 }
 
+bool is_array_elements_call(const Node& node) {
+  return node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
+         get_function_name(*node.func_call).find("_array_elements") != std::string_view::npos;
+}
+
+// The qualifiers of the columns of tables and views, whose names are the same in both releases.
+std::set<std::string_view> list_stored_relation_names(const Node& root) {
+  std::set<std::string_view> with_names;
+  std::vector<const PgQuery__RangeVar*> relations;
+  visit_nodes(root.base, [&](const Node& node) {
+    if (node.node_case == PG_QUERY__NODE__NODE_COMMON_TABLE_EXPR)
+      with_names.insert(node.common_table_expr->ctename);
+    if (node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR) relations.push_back(node.range_var);
+  });
+  std::set<std::string_view> names;
+  for (const PgQuery__RangeVar* relation : relations) {
+    if (!with_names.contains(relation->relname))
+      names.insert(relation->alias != nullptr ? relation->alias->aliasname : relation->relname);
+  }
+  return names;
+}
+
 // Adds the names for the column of `source` that 0.7.0 does not know.
 void add_new_column_names(const PgQuery__RangeFunction& source, std::set<std::string_view>& names) {
   const PgQuery__Alias* alias = source.alias;
@@ -152,10 +178,7 @@ void add_new_column_names(const PgQuery__RangeFunction& source, std::set<std::st
   }
   if (alias != nullptr && std::string_view(alias->aliasname) == "value") return;
   for (const Node* item : NodeList(source.functions, source.n_functions)) {
-    const Node& call = *item->list->items[0];
-    if (call.node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
-        get_function_name(*call.func_call).find("_array_elements") != std::string_view::npos)
-      names.insert("value");
+    if (is_array_elements_call(*item->list->items[0])) names.insert("value");
   }
 }
 
@@ -193,12 +216,30 @@ void require_previous_conditions(std::string_view body) {
   }
 }
 
+bool has_string_positions(const PgQuery__FuncCall& call) {
+  const auto is_integer_string = [](const Node* node) {
+    const std::string text(find_string_literal(*node).value_or(""));
+    int32_t position = 0;
+    return node->node_case == PG_QUERY__NODE__NODE_A_CONST && absl::SimpleAtoi(text, &position);
+  };
+  return get_function_name(call) == "substring" && call.n_args == 3 && is_integer_string(call.args[1]) &&
+         is_integer_string(call.args[2]);
+}
+
+bool has_renamed_column(const std::string& query) { return add_previous_column_names(query) != query; }
+
+// `bytes` is the message.
+Value call_changed_meaning_error(const Call& call) {
+  throw_error(sqlstate::kFeatureNotSupported, "{}", call.expression.bytes);
+}
+
 }  // namespace
 
 void require_previous_syntax(const Node& root) {
   if (get_active_version() != kFirstClusterVersion) return;
   std::set<std::string_view> new_column_names;
   std::set<std::string_view> used_column_names;
+  const std::set<std::string_view> relation_names = list_stored_relation_names(root);
   const auto check_node = [&](const Node& node) {
     if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL) {
       require_previous_call(*node.func_call);
@@ -217,8 +258,10 @@ void require_previous_syntax(const Node& root) {
     } else if (node.node_case == PG_QUERY__NODE__NODE_RANGE_FUNCTION) {
       add_new_column_names(*node.range_function, new_column_names);
     } else if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
-      const Node& field = *node.column_ref->fields[node.column_ref->n_fields - 1];
-      if (field.node_case == PG_QUERY__NODE__NODE_STRING) used_column_names.insert(get_string(field));
+      const NodeList fields(node.column_ref->fields, node.column_ref->n_fields);
+      if (fields.back()->node_case == PG_QUERY__NODE__NODE_STRING &&
+          (fields.size() == 1 || !relation_names.contains(get_string(*fields[fields.size() - 2]))))
+        used_column_names.insert(get_string(*fields.back()));
     }
   };
   visit_nodes(root.base, check_node);
@@ -233,6 +276,61 @@ void require_previous_syntax(const StoredFunction& function) {
   if (function.record.find_renumbered_parameter()) throw_new_syntax("$n after an OUT parameter");
   if (function.record.language != "sql") require_previous_conditions(function.record.body);
   require_previous_step(function.routine.body);
+}
+
+std::string add_previous_column_names(std::string query) {
+  const ParseTree tree(query);
+  std::map<int32_t, const PgQuery__RangeFunction*, std::greater<>> sources;  // By the location of the call.
+  visit_nodes(tree.get_root().base, [&sources](const Node& node) {
+    if (node.node_case != PG_QUERY__NODE__NODE_RANGE_FUNCTION) return;
+    const PgQuery__RangeFunction& source = *node.range_function;
+    const Node& call = *source.functions[0]->list->items[0];
+    if (source.is_rowsfrom == 0 && source.ordinality == 0 && is_array_elements_call(call) &&
+        (source.alias == nullptr || source.alias->n_colnames == 0))
+      sources.emplace(call.func_call->location, &source);
+  });
+  for (const auto& [location, source] : sources) {
+    const std::vector<Token> tokens = scan_tokens(std::string_view(query).substr(location));
+    size_t index = 0;
+    while (!tokens.at(index).is_symbol('(')) ++index;
+    const std::string_view function_name = tokens[index - 1].text;
+    for (int depth = 1; depth > 0;) {
+      const Token& token = tokens.at(++index);
+      depth += token.is_symbol('(') ? 1 : token.is_symbol(')') ? -1 : 0;
+    }
+    if (source->alias != nullptr) index += tokens.at(index + 1).is_word("as") ? 2 : 1;
+    const std::string_view last_text = tokens.at(index).text;
+    query.insert(last_text.data() + last_text.size() - query.data(),
+                 source->alias != nullptr ? fmt::format("({})", format_identifier(source->alias->aliasname))
+                                          : fmt::format(" {0}({0})", function_name));
+  }
+  return query;
+}
+
+bool needs_current_rules_mark(const std::string& view_query) {
+  if (get_active_version() == kFirstClusterVersion) return false;
+  bool has_changed_call = false;
+  visit_nodes(ParseTree(view_query).get_root().base, [&has_changed_call](const Node& node) {
+    has_changed_call |=
+        node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && has_string_positions(*node.func_call);
+  });
+  return has_changed_call || has_renamed_column(view_query);
+}
+
+bool may_have_renamed_column(const ViewRecord* view) {
+  return view != nullptr && !view->uses_current_rules.value && has_renamed_column(view->query);
+}
+
+bool may_have_string_positions(const ViewRecord* view, const PgQuery__FuncCall& call) {
+  return view != nullptr && !view->uses_current_rules.value && has_string_positions(call);
+}
+
+Expression make_changed_meaning_error(Type type, std::string_view view_name, std::string_view construct) {
+  Expression error = mark_stable_if(true, make_call(call_changed_meaning_error, type, {}));
+  error.bytes = fmt::format(
+      "{} in view \"{}\" had another meaning in release 0.7.0; replace the view with one that is explicit",
+      construct, view_name);
+  return error;
 }
 
 }  // namespace redoguard::sql

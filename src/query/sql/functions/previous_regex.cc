@@ -130,8 +130,8 @@ std::optional<RegexMatches> find_previous_regex_matches(std::string_view text, s
 
 bool may_regex_results_differ(std::string_view pattern, RegexOptions options, RegexResultKind kind) {
   // RE2 folds the case of all of Unicode, and has other sets, hexadecimal escapes and counts with a leading
-  // 0.
-  static const RE2 other_characters(R"(\(\?i\)|\\[xUS]|cntrl|[{,]0\d)");
+  // 0. It also matches \Y between the bytes of a character.
+  static const RE2 other_characters(R"(\(\?i\)|\\[xUSY]|cntrl|[{,]0\d)");
   static const RE2 non_greedy_quantifier(R"([*+?}]\?)");
   // Otherwise a pattern is a sequence of repeated characters, in whose preferred match each one ends last.
   static const RE2 ambiguous_group(R"(\||\)[*+?{])");

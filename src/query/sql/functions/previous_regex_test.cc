@@ -60,5 +60,11 @@ TEST(PreviousRegexTest, PatternsThatCountAsUnchangedHaveEqualResults) {
   EXPECT_GT(different_count, 100);
 }
 
+TEST(PreviousRegexTest, NonBoundaryCountsAsChanged) {
+  ASSERT_FALSE(find_previous_regex_matches("a中b", "\\Y", {}).value_or(RegexMatches{}).ranges.empty());
+  ASSERT_TRUE(find_regex_matches("a中b", "\\Y", {}).ranges.empty());
+  EXPECT_TRUE(may_regex_results_differ("\\Y", {}, RegexResultKind::kExistence));
+}
+
 }  // namespace
 }  // namespace redoguard::sql

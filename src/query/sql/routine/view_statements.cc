@@ -106,6 +106,7 @@ void create_view(SchemaStatement& statement, const PgQuery__ViewStmt& node) {
   view.query = add_query_literal_offsets(
       view.query, statement.context,
       [&statement](const std::string& query) { return plan_view_query(statement, query)->parameter_types; });
+  view.uses_current_rules.value = needs_current_rules_mark(view.query);
   view.references = list_view_references(statement, *node.query);
   CatalogObject object{{ObjectKind::kView, name}, encode_record(view)};
   for (const ViewReference& reference : view.references) {
