@@ -13,7 +13,7 @@ the base backup counts as damaged, so `status` reports it and a full one replace
 
 **Second fix.** Until the replacement was complete, and for earlier SCNs, a restore still had the site's page. Before such a base backup counts as restorable, the command now compares its page SCNs with those that a checked site has recorded,
 and adds a layer with the later pages. Refusing the unchecked source was rejected, because it may be the only undamaged one. No redo is archived during that comparison. `test_base_backup_has_no_outdated_page_of_an_unchecked_source` shows it.
-The two older tests that copy from an unchecked site now have the right page from their first backup, so they no longer reach the later repairs.
+The later repairs remain necessary if no checked site is reachable during the copy, which two older tests [now arrange](../measurements/review-of-0.8.0-tests.md#changes-after-c8854e96).
 
 **What no fix can cover.** If no checked site is reachable, nothing that the command can read differs from a site that never received the commit: the page is valid, its recorded SCN is gone, and its redo precedes the checkpoint.
 

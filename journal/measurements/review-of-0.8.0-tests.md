@@ -1,7 +1,7 @@
 # Review of the tests that 0.8.0 changed
 
 A reviewer, a model that wrote none of these changes, read the differences of the existing tests, fixtures and simulator between 5b61de96 and 7d3a5b0f, and read the new tests for races.
-The verdicts come from reading. Nothing was built or run. The new SQL scripts were only searched for shared objects, catalog queries and sequences.
+Those verdicts come from reading. Nothing was built or run for them. The new SQL scripts were only searched for shared objects, catalog queries and sequences.
 
 ## Existing tests
 
@@ -28,3 +28,27 @@ The verdicts come from reading. Nothing was built or run. The new SQL scripts we
 | `DumpsMergedOrderWithTableKeyAndValues` | Also compares the table's definition | Stricter |
 | `test_backup_commands.py` | Its database has another name than the default | Equal assertions |
 | `test_stored_database_opens...`, `test_database_moves_in_both_directions`, `test_seed_exports_the_rows...`, `test_dump_describes_changes...`, `test_restore_uses_the_intact_blocks...`, the refusals in `test_role_commands.py`, `volatile_calls.sql` | More cases and assertions | Stricter |
+
+## Changes after c8854e96
+
+A second reviewer, also a model that wrote none of the changes, read the differences between c8854e96 and b23bf627. It ran single process tests on a busy machine, and no C++ test.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_dependents_keep_their_meaning` | Ends a scenario if PostgreSQL refuses the drop of the primary key before that of its foreign key | Weaker: it also accepted a 2BP01 for a view that depends on the key, and skipped the probes. **Restored.** PostgreSQL now gets the two drops in the other order, and its outcome and the probes must agree. The default seeds and 1002, 1024 and 1081 pass |
+| `test_random_keys_survive_changes_and_a_failover` | A cache of 6 MiB instead of 64 MiB | Equal. In one run with frequent checkpoints, the table had 14 directory and 673 row pages before the snapshot, and 22 and 892 after the failover. The index has no bucket: its 229 nodes are below the lowest limit of 512, which also applied with 64 MiB. The test does not assert that buckets form |
+| `test_ascending_copy_locks_no_other_row_of_a_table_with_random_keys`, the other process test with buckets | None, but buckets form later | Equal. Its table had 51 directory and 2,857 row pages, and it still fails as expected. The unit tests of buckets set their limit themselves |
+| `test_backup_replaces_an_outdated_page_at_its_next_change[repeated]`, `test_increment_replaces_an_outdated_page_of_its_parent` | None, but their first backup now gets the right page | Weaker: they passed without a repair. Both repairs stay, because a backup that reaches no checked site still stores the outdated page. **Restored** by killing the storage of a and b for the first backup; the logs show both repairs. Each passed 30 of 30 runs |
+| `test_backup_replaces_an_outdated_page_at_its_next_change[followed]`, `test_following_replaces_unchecked_pages_after_the_seed_of_their_site` | The same | **Still weaker.** The first reaches no repair of a page. The second still requires a second base backup, but its row count is right without one. With `back_up_outdated_page` each passed one run; that change needs 30 runs |
+| `test_backup_without_standbys_fails_only_for_an_unprotected_commit`, in 608714d9 | Accepts a failure if the redo has an unprotected commit; a timeout of 3 s instead of 2 s | The test is new, and its first version was wrong: the collector can commit while the standby dies, and the command must then fail. A failure for heartbeats alone is still refused, and the last SCN is always checked. A run with such a commit cannot detect the bug. The other edits of that commit only reformat |
+| `test_backup_does_not_take_equal_damage_on_two_sites_for_a_value` | A second case without instances | The old case is equal. The new one accepts "commits may be missing" without evidence of an unprotected commit, but requires the restored value |
+| `test_known_difference`, and 12 cases of `test_open_difference` | Removed | Their bugs are fixed, or narrowed to a new case, and tests that must pass cover the fixes. The removed `copy_data` served only a removed case |
+| `RoleRulesTest` | Repeats each complete plan with only the consulted sites | Stricter |
+| `CheckpointReaderTest`, `RoutePlannerTest`, `ConflictingPayments`, `test_stored_database_opens...` | New parameters and return types; an extracted function | Equal. The planner's old tests now have an applier, whose instance counts more only under a busy load |
+| `MemoryStorage`, `FaultInjector`, the pause points | Handle `WritePageLines` as `WritePages` | Equal: the completed pages pass the same checks, and the same steps trigger faults. No checker, seed count or limit of the simulator changed |
+| `test_reload_and_stop`, `JdbcChecks`, `unsupported.sql`, five SQL scripts | More cases | Stricter |
+
+**Stored formats.** `encodings-7.txt` gains `WritePageLines`, which stays inside a site, and a `bool` at each of the 12 places where a `TableRecord` has a `StoredExpression`. That is the last field of an aggregate with its own size. The record codec omits it while it is false, and reads its absence as false, so what c8854e96 wrote keeps its bytes. A database and a backup that c8854e96 wrote, with a domain, a check, a generated column, expression indexes, a trigger, functions and a view, opened, verified and restored with the right rows.
+Three additions do not show in that file: `FunctionRecord::numbers_outputs`, which is stored in the same way; the epoch under the old etcd key; and the checksum of new backup blocks after a finalization, [which c8854e96 takes for damage](../bugs/previous-release-restores-new-formats.md).
+
+**Expected failures.** All new ones are strict. The Python tests have `strict=True` and their own exception type. `DroppedForkTest` and `SecondEpochBesideAnEmptySiteUsesNoGeneration` assert the bug before they skip. Two older ones in `test_busy_table.py` are not strict.

@@ -94,13 +94,32 @@ def test_backup_copies_no_outdated_page_from_a_site_without_an_applier(start_clu
     assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn, "--timeout", "5s") == [(3,)]
 
 
+def back_up_outdated_page(cluster, backup):
+    """Kills the storage of a and b, because the command would otherwise take their version of the page."""
+    lose_inserted_row(cluster, "c")
+    wait_for_checkpoints(cluster, "a", "c")
+    for site in "ab":
+        cluster.run_dev("kill", f"{site}.storage")
+    backup.run_command("--timeout", "2s", check=False)
+
+
+def restart_checked_sites(cluster):
+    for site in "ab":
+        cluster.run_dev("start", f"{site}.storage")
+    wait_for_writable_primary(cluster, "a")
+
+
 @pytest.mark.parametrize("follows", [False, True], ids=["repeated", "followed"])
 def test_backup_replaces_an_outdated_page_at_its_next_change(start_cluster, follows):
     cluster = start_cluster(instance_count=1, settings=SETTINGS)
     backup = Backup(cluster)
-    lose_inserted_row(cluster, "c")
-    wait_for_checkpoints(cluster, "a", "c")
-    backup.run_command("--site", "c")
+    if follows:
+        lose_inserted_row(cluster, "c")
+        wait_for_checkpoints(cluster, "a", "c")
+        backup.run_command("--site", "c")
+    else:
+        back_up_outdated_page(cluster, backup)
+        restart_checked_sites(cluster)
     with backup.follow_redo() if follows else contextlib.nullcontext():
         scn = commit_statement(cluster, "INSERT INTO notes VALUES (3, 'later row')")
         if follows:
@@ -134,11 +153,7 @@ class OutdatedPageFound(Exception):
 def test_backup_of_only_an_unchecked_site_has_no_outdated_page(start_cluster):
     cluster = start_cluster(instance_count=1, settings=SETTINGS)
     backup = Backup(cluster)
-    lose_inserted_row(cluster, "c")
-    wait_for_checkpoints(cluster, "a", "c")
-    for site in "ab":
-        cluster.run_dev("kill", f"{site}.storage")
-    backup.run_command("--timeout", "2s", check=False)
+    back_up_outdated_page(cluster, backup)
     cluster.run_dev("down")
     scn = backup.get_listing()["series"][-1]["last_scn"]
     if backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn) == [(1,)]:
@@ -148,13 +163,12 @@ def test_backup_of_only_an_unchecked_site_has_no_outdated_page(start_cluster):
 def test_increment_replaces_an_outdated_page_of_its_parent(start_cluster):
     cluster = start_cluster(instance_count=1, settings=SETTINGS)
     backup = Backup(cluster)
-    lose_inserted_row(cluster, "c")
-    wait_for_checkpoints(cluster, "a", "c")
-    backup.run_command("--site", "c")
+    back_up_outdated_page(cluster, backup)
+    restart_checked_sites(cluster)
     cluster.run_command("seed", "c", "--discard-data")
     create_marker_table(cluster, "other_notes")
     wait_for_checkpoints(cluster, "a", "abc")
-    backup.run_command()
+    assert "the previous base backup has an outdated or damaged page" in backup.run_command().stderr
     cluster.run_dev("down")
     scn = backup.get_listing()["series"][-1]["last_scn"]
     assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn) == [(2,)]

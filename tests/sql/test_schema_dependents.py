@@ -101,10 +101,14 @@ def run_scenario(comparison, generator):
         if actual.sqlstate == UNSUPPORTED:
             return False
         expected = run_simple_query(comparison.connections[1], statement.encode(), b"")
+        if expected.sqlstate == "2BP01":
+            # PostgreSQL needs the drop of a foreign key before that of its referenced key.
+            reordered = re.sub("(DROP CONSTRAINT items_pkey), (DROP .* original)", r"\2, \1", statement)
+            expected = run_simple_query(comparison.connections[1], reordered.encode(), b"")
         history.append(statement)
-        # PostgreSQL changes no type under a view, and drops no key before its foreign key.
+        # PostgreSQL changes no type under a view, and drops no key before the column that references it.
         is_stricter = expected.sqlstate == UNSUPPORTED or (
-            expected.sqlstate == "2BP01" and re.search("items_pkey, DROP (COLUMN|.* original)", statement)
+            expected.sqlstate == "2BP01" and "items_pkey, DROP COLUMN" in statement
         )
         if is_stricter and actual.sqlstate is None:
             raise CatalogsDiverged
