@@ -80,7 +80,7 @@ It only omits rows that the lock operator would drop, and that operator still ta
 | Claims, µs per payment | 29 | 11 |
 | The writer, µs per payment | 104 | 92 |
 
-With 2,000 clients the gain is larger: 228 µs before, and 106 µs after, in a build that also has that day's other changes. Before, many claims ran on a snapshot, probably because they exceeded the 1,024 pages
+With 2,000 clients the gain is larger: 228 µs before, and 106 µs after, in a build that also has other changes. Before, many claims ran on a snapshot, probably because they exceeded the 1,024 pages
 of a locking read, and locking their rows from there took a third of the writer. That path is absent from the later profile. A claim still grows with the locked rows: its lookups in the lock table are 3% of the writer at 512 clients and 10% at 2,000.
 
 | Not built | Reason |
