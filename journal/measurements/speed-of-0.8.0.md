@@ -12,7 +12,19 @@ benchmarks/measure_headline.py results --rest 0 --warmup 2 --shared-cluster --be
 
 5b61de96 and 240d93c3, with the client of the latter. `dev up` gives them two and three session threads per instance. Later commits change only SQL outside these workloads, except for a clock read in writes to partitioned tables.
 
-SERIES
+On a host with a steal of at most 0.6, after a warm-up of 4 s, in runs of 4 to 10 s:
+
+| Work | 0.7.0 | 0.8.0 | Target |
+|---|---|---|---|
+| 60,000/s, p99 in ms | 9.5; 9.1; 9.8 | 9.8; 11.8; 8.5 | 10: missed in one run. No gain |
+| 120,000/s offered | 110,587; 115,392; 106,689 | 107,373; 118,979; 121,038 | |
+| Its p99, ms | 262; 265; 271 | 267; 229; 118 | 10: missed |
+| 170,000/s offered | 104,573; 111,876; 108,354 | 111,915; 122,553; 119,495 | 167,000: missed. The median gains 10% |
+| Its µs per payment; the writer's | 175, 167, 171; 8.4, 7.7, 7.6 | 158, 152, 162; 7.4, 6.9, 7.2 | |
+| `wide-accounts` at 60,000/s, p99 in ms | 9.2; 11.9; 11.1 | 13.3; 11.4; 8.8 | 10: missed in two runs. No gain |
+| Its writer, µs | 11.4; 11.7; 11.6 | 10.5; 10.9; 10.8 | |
+
+Every run of `wide-accounts` executed on instance 1, so these runs do not show the effect of keeping a group off the applier.
 
 On a busy host, with the command above. The ledger is the pgbench load of [0.7.0's runs](measurements-0.7.0.md#a-clearing-ledger-06a41fda), with 512 clients for 10 s.
 
@@ -28,7 +40,7 @@ On a busy host, with the command above. The ledger is the pgbench load of [0.7.0
 | The ledger, payments/s | 6,065; 8,188; 8,996 | 8,673; 9,615; 9,602 |
 | Its p99, ms | 164; 109; 105 | 103; 85; 89 |
 
-`wide-accounts` committed more than was offered in five runs, so they began with a backlog from the short warm-up. The ledger's ranges overlap.
+`wide-accounts` committed more than was offered in five runs, so they began with a backlog from the short warm-up. The ledger's ranges overlap. `mixed` misses 60,000/s, and the ledger 30,000/s.
 
 ## Each change by itself
 
@@ -67,6 +79,26 @@ Neither was adopted. The profile saves 6%, at best, but the package would have t
 
 ## Where the time goes
 
-TABLE
+The medians of the first series. The limit is [333,000 payments/s](where-the-time-goes.md#the-limit), so at 119,495/s the main job takes 2.8 times as long as it must; 0.7.0 took 3.1 times in the same series.
+
+| Threads | µs per payment at 60,000/s | The busiest thread | At saturation | The busiest thread | Floor, µs |
+|---|---|---|---|---|---|
+| Sessions | 84 | 47% | 66 | 68% | 14 |
+| The executing writer | 8.3 | 50% | 7.2 | 85% | 3 |
+| Log loops | 51 | 95% | 19 | 78% | 10 |
+| Storage loops | 31 | 79% | 17 | 77% | 8 |
+| Apply and page storage | 21 | | 24 | | 4 |
+| All servers | 235, or 14 cores | | 158, or 19 cores | | 45 |
+| The client | 3.4 cores | | 4.6 cores | | |
+| Latency, p50 / p99 | 5.7 / 9.8 ms | | 233 / 255 ms, with 200 in the client's queue | | 2.2 ms |
+
+What stands in the way:
+
+1. **The main job.** At 120,000/s the writer is 85% busy, and two further serial threads nearly 80%; a queue before them has no p99 of 10 ms. 167,000/s needs a writer below 5.5 µs or [a divided one](../decisions/dividing-the-writer.md).
+   The servers, the client and the proxy then also exceed the 32 cores, unless the [sessions](../decisions/session-threads.md#what-stands-in-the-way) get cheaper; the kernel alone takes 15 µs of them.
+2. **The p99 at 60,000/s** follows the host: 8.1 to 8.6 ms at a steal below 0.1, and 27 to 92 ms above 1. Saving messages [made it worse](../decisions/messages-per-group-commit.md#rejected).
+3. **`mixed`** takes 205 µs of session time per payment with its lookups and updates, on threads that are 80% busy. Half of its loss since 0.6.0 was not located.
+4. **The ledger** is limited by the one writer, at about 100 µs per payment against the 33 µs that its target allows.
+5. **Cold pages** commit [34 to 48%](../decisions/cold-page-traffic.md#on-separate-machines) of the cached rate. The disk, storage's page thread and the writer are each 70 to 80% busy.
 
 The phases of a payment were not traced again; [the earlier trace](where-the-time-goes.md) still describes the protocol, whose round trips are unchanged.
