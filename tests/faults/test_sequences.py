@@ -106,3 +106,30 @@ def test_copies_of_a_promoted_database_skip_the_values_of_lost_commits(start_clu
     cluster.run_dev("down")
     scn = backup.get_listing()["series"][-1]["last_scn"]
     assert backup.query_copy("SELECT nextval('tickets')", "--to-scn", scn) == [(last_value + 1,)]
+
+
+def test_paused_primary_skips_the_values_of_its_destroyed_successor(start_cluster):
+    cluster = start_cluster(instance_count=1)
+
+    def wait_for_tickets(site):
+        return wait_until(
+            lambda: take_tickets(cluster, f"{site}.1", 3), f"values on site {site}", ignored=(psycopg.Error,)
+        )
+
+    commit_statement(cluster, "CREATE SEQUENCE tickets")
+    wait_until(lambda: cluster.get_status()["sites"]["b"]["failover_ready"], "site b to be ready")
+    cluster.run_dev("pause", "a")
+    lost_tickets = wait_for_tickets("b")
+    for site in "cb":
+        cluster.run_dev("destroy", site)
+    cluster.run_dev("kill", "a.etcd")
+    for process in ("a.storage", "a.1"):
+        cluster.run_dev("resume", process)
+    for site in "bc":
+        cluster.run_dev("start", site)
+        wait_until(lambda: cluster.get_status()["sites"][site]["role"] == "empty", f"the new site {site}")
+    for site in "bc":
+        cluster.run_command("etcd", "--site", site, "--bootstrap")
+    wait_until(lambda: cluster.get_status()["etcd_majority"], "an etcd majority")
+    cluster.run_command("seed", "b")
+    assert min(wait_for_tickets("a")) > max(lost_tickets)

@@ -53,8 +53,11 @@ BranchRecord get_restored_branch(const ClusterRecord& original, Scn scn) {
   const auto may_precede_scn = [scn](const EpochRecord& epoch) {
     return !epoch.promotion.is_lossless && epoch.complete_scn < scn;
   };
+  const auto is_lossless = [](const EpochRecord& epoch) { return epoch.promotion.is_lossless; };
+  // No epoch dates the branch of a primary that has outlived the store.
   const bool may_follow_loss =
-      original.get_first_epoch() > Epoch{1} || std::ranges::any_of(original.history, may_precede_scn);
+      original.get_first_epoch() > Epoch{1} || std::ranges::any_of(original.history, may_precede_scn) ||
+      (original.branch.path != 0 && std::ranges::all_of(original.history, is_lossless));
   if (!may_follow_loss) return {};
   // The record has only its newest branch, which repeats no value of an earlier one.
   BranchRecord branch = original.branch;
@@ -84,6 +87,24 @@ void begin_branch(BranchRecord& branch, const std::vector<SiteTopology>& sites, 
   // Only the children of one branch must agree on the slots, so removed sites free theirs here.
   branch.site_slots.clear();
   assign_site_slots(branch, sites);
+}
+
+bool may_have_lost_successor(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
+                             const SiteStatuses& statuses) {
+  const ClusterConfiguration& configuration = record.configuration;
+  // A forced promotion follows the loss of the primary, and a detached record has had one.
+  if (record.is_detached || !statuses.contains(configuration.primary_site)) return false;
+  // Every promotion is stored by the grantor first.
+  const SiteStatus* standby = find_site_status(statuses, configuration.synchronous_site);
+  if (standby != nullptr && !standby->is_empty() && standby->is_verified() &&
+      standby->storage.view.storage_start_id == record.grantor_start_id) {
+    return false;
+  }
+  return std::ranges::any_of(sites, [&](const SiteTopology& site) {
+    const SiteStatus* status = find_site_status(statuses, site.name);
+    return site.name != configuration.primary_site &&
+           (status == nullptr || status->is_empty() || status->get_verified_term() == 0);
+  });
 }
 
 void update_branch(BranchRecord& branch, const std::vector<SiteTopology>& sites, bool is_written_to_store) {

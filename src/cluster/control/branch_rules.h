@@ -7,8 +7,10 @@
 // - Until then, a child extends the path of its parent by the slot of its site.
 // - A new store cannot know the numbers that its lost predecessor has issued to other branches. So it issues
 //   none until the path is long, and then skips more of them than there can have been forced promotions.
+// - A primary that has outlived the store and another site may have been succeeded, so it begins a branch
+// too.
 
-#include "cluster/control/cluster_record.h"
+#include "cluster/control/site_status.h"
 
 namespace redoguard {
 
@@ -20,8 +22,14 @@ inline constexpr uint32_t kUnknownGeneration = 0;
 // suffice, because a forced promotion skips the values of lost commits only at the next reservation.
 [[nodiscard]] DatabaseId make_restored_database_id(const ClusterRecord& original, uint64_t random_bits);
 [[nodiscard]] BranchRecord get_restored_branch(const ClusterRecord& original, Scn scn);
-// Called for the record that begins the epoch of a promotion of `site` that is not lossless.
+// Called for the record with which `site` continues a history that may lack commits.
 void begin_branch(BranchRecord& branch, const std::vector<SiteTopology>& sites, const std::string& site);
+// Whether a new store must not get `record` as it is, because a successor of its primary may have been
+// destroyed with the old store: a site is unreachable, empty or newly seeded. A seeded site passes no barrier
+// before the primary has a lease again.
+[[nodiscard]] bool may_have_lost_successor(const ClusterRecord& record,
+                                           const std::vector<SiteTopology>& sites,
+                                           const SiteStatuses& statuses);
 // Called for each new record. `is_written_to_store` means that it exists only if the store accepts it.
 void update_branch(BranchRecord& branch, const std::vector<SiteTopology>& sites, bool is_written_to_store);
 // Whether update_branch would change `record`.

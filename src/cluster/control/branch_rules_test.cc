@@ -91,6 +91,14 @@ TEST(BranchRulesTest, RestoreKeepsTheBranchOfAForcedPromotionThatPrecedesItsTarg
   EXPECT_EQ(get_restored_branch(original, {100}), BranchRecord{});
 }
 
+TEST(BranchRulesTest, RestoreKeepsABranchThatNoPromotionBegan) {
+  ClusterRecord original;
+  original.configuration.epoch = {1};
+  original.history = {{{.target = "a", .is_lossless = true}}};
+  begin_branch(original.branch, {{"a"}}, "a");
+  EXPECT_EQ(get_restored_branch(original, {100}), original.branch);
+}
+
 TEST(BranchRulesTest, RestoreTakesTheBranchOfItsTargetOnlyIfTheHistoryDeterminesIt) {
   const std::vector<SiteTopology> sites{{"a"}, {"b"}};
   ClusterRecord original;

@@ -308,18 +308,24 @@ Task<StepResult> SiteCoordinator::restore_stored_record(const RoleInputs& inputs
     auto task = context_.commit_record(inputs, std::move(next));
     co_return co_await task;
   }
-  // A mark in the record would fork it. So the key that is no longer read for a record names the epoch with
-  // which an empty store was filled, and which may be outdated.
+  ClusterRecord record = inputs.record;
+  if (!context_.observer.get_snapshot().record &&
+      may_have_lost_successor(record, context_.identity.sites, inputs.statuses)) {
+    begin_branch(record.branch, context_.identity.sites, record.configuration.primary_site);
+    record.branch.last_generation = kUnknownGeneration;
+    advance_version(inputs.record, record, context_.loop.get_wall_time());
+  }
+  // Otherwise a mark in the record would fork it. So the key that is no longer read for a record names the
+  // epoch with which an empty store was filled, and which may be outdated.
   const Bytes restored_epoch_id =
       context_.observer.get_snapshot().record ? Bytes() : encode_value(inputs.record.get_epoch_id());
   StoreTransaction write{
       {{kRecordKey, context_.observer.get_snapshot().record_revision}},
-      {{kRecordKey, encode_control_value(inputs.record)}, {kReleasedRecordKey, restored_epoch_id}}};
+      {{kRecordKey, encode_control_value(record)}, {kReleasedRecordKey, restored_epoch_id}}};
   auto task = context_.observer.execute_transaction(std::move(write));
   const Result<bool> is_applied = co_await task;
   if (is_applied.value_or(false)) {
-    spdlog::warn("wrote configuration version {} to etcd, which was behind",
-                 inputs.record.configuration.version);
+    spdlog::warn("wrote configuration version {} to etcd, which was behind", record.configuration.version);
   }
   co_return get_step_result(is_applied);
 }
