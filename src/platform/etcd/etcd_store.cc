@@ -33,6 +33,7 @@ constexpr Duration kTransferTimeout = 2s;
 constexpr Duration kTransferProbeTimeout = 400ms;
 // A requested election is lost if it has no result after this long plus two round trips.
 constexpr Duration kElectionCheckDelay = 200ms;
+constexpr int kMaxElectionRepeatCount = 2;
 // A process that probes the members keeps a connection to each open for a transfer, with a request this
 // often.
 constexpr Duration kLeaderKeepaliveInterval = 30s;
@@ -302,21 +303,34 @@ class EtcdStore final : public ConfigurationStore {
       if (statuses[nearest_member_].is_current_voter && nearest.last_status.is_follower() &&
           nearest.last_status.raft_term == target_status.raft_term) {
         request_election(nearest, nearest.last_status);
-        election_timer_ = loop_.create_timer([=, this] { repeat_lost_election(target, target_status); });
-        return election_timer_->start_after(kElectionCheckDelay + 2 * statuses[target].round_trip);
+      } else {
+        request_election(members_[target], target_status);
       }
-      request_election(members_[target], target_status);
+      schedule_election_check(target, target_status, kElectionCheckDelay + 2 * statuses[target].round_trip,
+                              kMaxElectionRepeatCount);
     });
   }
 
-  // A target that has refused its vote has the longer log, and is in the candidate's term.
-  void repeat_lost_election(size_t target, EtcdMemberStatus target_status) {
+  // Repeats an election that is lost or has not begun, in the next term. A target that has refused its vote
+  // has the longer log, and is in the candidate's term. A follower ignores a request for an earlier term, and
+  // its status has the term of its last applied entry, which a slow leader delays.
+  void schedule_election_check(size_t target, EtcdMemberStatus target_status, Duration delay,
+                               int max_repeat_count) {
     ++target_status.raft_term;
-    post_request(leader_client_, members_[target].url + "/v3/maintenance/status", "{}", kLeaderCheckInterval,
-                 [=, this](const Result<std::string>& body) {
-                   const Result<EtcdMemberStatus> status = body.and_then(parse_member_status);
-                   if (status && status->leader_id.empty()) request_election(members_[target], target_status);
-                 });
+    const auto handle_status = [=, this](const Result<std::string>& body) {
+      const Result<EtcdMemberStatus> status = body.and_then(parse_member_status);
+      if (!status) return;
+      const bool was_ignored =
+          status->leader_id == target_status.leader_id && members_[target].name == leader_site_;
+      if (was_ignored || status->leader_id.empty()) request_election(members_[target], target_status);
+      if (was_ignored && max_repeat_count > 1)
+        schedule_election_check(target, target_status, delay, max_repeat_count - 1);
+    };
+    election_timer_ = loop_.create_timer([=, this] {
+      post_request(leader_client_, members_[target].url + "/v3/maintenance/status", "{}",
+                   kLeaderCheckInterval, handle_status);
+    });
+    election_timer_->start_after(delay);
   }
 
   void request_election(const Member& candidate, const EtcdMemberStatus& status) {

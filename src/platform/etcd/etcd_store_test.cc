@@ -81,7 +81,6 @@ class EtcdStoreTest : public testing::Test {
       send_status(connection);
     } else if (request.starts_with("POST /raft")) {
       election_terms_[connection.member] = static_cast<uint8_t>(request.back());
-      ++election_count_;
       if (!ignores_elections_) has_leader_ = false;
       send_status(connection);
     }
@@ -118,7 +117,6 @@ class EtcdStoreTest : public testing::Test {
   HttpConnection* held_connection_ = nullptr;
   bool ignores_elections_ = false;
   int transfer_count_ = 0;
-  int election_count_ = 0;
   std::map<std::string, int> election_terms_;  // By member.
   std::atomic<int> finished_count_ = 0;
   std::unique_ptr<IoRuntime> runtime_ = IoRuntime::create_for_client(cluster_.get_config()).value();
@@ -136,12 +134,15 @@ TEST_F(EtcdStoreTest, TargetRepeatsTheElectionThatTheNearestMemberHasLost) {
   EXPECT_EQ(election_terms_, (std::map<std::string, int>{{"a", 5}, {"c", 6}}));
 }
 
-// Until the coordinator's next call, which can be 3 s later, nothing replaces the slow leader.
+// The coordinator's next call can be 3 s later. The mocks report term 5 throughout.
 TEST_F(EtcdStoreTest, IgnoredElectionRequestIsRepeated) {
   ignores_elections_ = true;
-  prefer_leader_site("c");
-  ASSERT_FALSE(run_until([&] { return election_count_ > 1; }, 2s)) << "the known issue is fixed";
-  GTEST_SKIP() << "expected failure: election_count=" << election_count_;
+  // A probe can time out on a busy machine, but no call of its own would request a later term.
+  for (int attempt = 0; attempt < 30 && election_terms_["c"] != 7; ++attempt) {
+    prefer_leader_site("c");
+    run_until([&] { return election_terms_["c"] == 7; }, 2s);
+  }
+  EXPECT_EQ(election_terms_["c"], 7);
 }
 
 TEST_F(EtcdStoreTest, LateStatusOfAFormerTargetMovesNoLeader) {
