@@ -82,13 +82,9 @@ std::optional<GrantHolder::Source> LeaseHolder::find_grant_source() const {
                              configuration.protection_term, max_deadline};
 }
 
-// A lease in the store delays a failover until it expires. Without it, the loss of the standby pauses reads
-// until the store answers, which takes an election if its leader was on that site. So it is given up only
-// with a second listed standby, or if the operator has asked for an earlier failover.
 bool LeaseHolder::can_rely_on_grants() const {
   return grant_holder_.get_series_duration() >= settings_.write_lease_duration &&
-         (settings_.failover_timeout < settings_.write_lease_duration ||
-          list_listed_standbys(*observer_.get_newest_record()).size() > 1);
+         has_idle_leases(*observer_.get_newest_record(), settings_);
 }
 
 // Without a release, the standby would take a member for one that cannot reach the store, and wait for it.

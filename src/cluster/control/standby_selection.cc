@@ -120,6 +120,12 @@ std::string select_store_leader_site(const ClusterRecord& record) {
   return sites.size() > 1 ? sites[1] : record.configuration.synchronous_site;
 }
 
+bool has_idle_leases(const ClusterRecord& record, const AgentSettings& settings) {
+  return record.configuration.requires_standby() &&
+         (settings.failover_timeout < settings.write_lease_duration ||
+          list_listed_standbys(record).size() > 1);
+}
+
 Duration add_distance_margin(Duration round_trip) { return 2 * round_trip + 5ms; }
 
 bool is_standby_return_pending(const ClusterRecord& record) {

@@ -3,6 +3,7 @@
 // The choice of the synchronous standby. It affects only availability. After a failover, `record` has the new
 // epoch.
 
+#include "cluster/control/agent_settings.h"
 #include "cluster/control/site_status.h"
 
 namespace redoguard {
@@ -34,6 +35,9 @@ namespace redoguard {
 // Where the store's leader belongs. It should survive the primary and, if another listed site can replace it,
 // the first standby, because that replacement needs a write.
 [[nodiscard]] std::string select_store_leader_site(const ClusterRecord& record);
+// Whether the primary's instances give up their leases in the store while they have grants. Such a lease
+// delays a failover until it expires. Without it, they need the store as soon as they lose the standby.
+[[nodiscard]] bool has_idle_leases(const ClusterRecord& record, const AgentSettings& settings);
 // A site with a round trip above the result is farther away by more than the noise of the measurement.
 [[nodiscard]] Duration add_distance_margin(Duration round_trip);
 // Whether a site that precedes the synchronous standby in the list is to replace it once it is stable.

@@ -9,17 +9,21 @@ namespace {
 constexpr Duration kCheckInterval = 200ms;
 
 // Returns the other reachable sites, the best first. The result of select_store_leader_site is preferred
-// unless another site is clearly nearer.
-std::vector<std::string> list_leader_candidates(const ClusterObserver& observer,
-                                                const ClusterRecord& record) {
+// unless another site is clearly nearer. With idle leases the first standby is last at any distance, because
+// the loss of that site or of the link to it must be followed by a write at once.
+std::vector<std::string> list_leader_candidates(const ClusterObserver& observer, const ClusterRecord& record,
+                                                const AgentSettings& settings) {
   std::vector<std::string> sites;
   for (const auto& [site, peer] : observer.get_peers()) {
     if (peer.is_reachable) sites.push_back(site);
   }
   const std::string preferred_site = select_store_leader_site(record);
+  const std::string first_standby = has_listed_standby(record) ? list_listed_standbys(record).front()
+                                                               : record.configuration.synchronous_site;
   std::ranges::stable_sort(sites, {}, [&](const std::string& site) {
     const Duration round_trip = observer.get_peers().at(site).round_trip;
-    return site == preferred_site ? round_trip : add_distance_margin(round_trip);
+    return std::pair(site == first_standby && has_idle_leases(record, settings),
+                     site == preferred_site ? round_trip : add_distance_margin(round_trip));
   });
   return sites;
 }
@@ -27,10 +31,12 @@ std::vector<std::string> list_leader_candidates(const ClusterObserver& observer,
 }  // namespace
 
 StoreLeaderController::StoreLeaderController(EventLoop& loop, const InstanceIdentity& identity,
-                                             const SiteMember& member, const ClusterObserver& observer,
-                                             ConfigurationStore& store, StoreMemberHealth& health)
+                                             const AgentSettings& settings, const SiteMember& member,
+                                             const ClusterObserver& observer, ConfigurationStore& store,
+                                             StoreMemberHealth& health)
     : loop_(loop),
       identity_(identity),
+      settings_(settings),
       member_(member),
       observer_(observer),
       store_(store),
@@ -81,7 +87,7 @@ void StoreLeaderController::update_leader_site() {
   const ClusterRecord& record = *observer_.get_newest_record();
   health_.observe_downtime(store_detector_.get_silence());
   const std::string site =
-      health_.select_leader_site(list_leader_candidates(observer_, record), identity_.site);
+      health_.select_leader_site(list_leader_candidates(observer_, record, settings_), identity_.site);
   // A leader transfer delays writes to the store, so it waits until a role change has settled.
   if (!record.promotion && record.configuration.switchover_target.empty() &&
       (record.history.back().opened_time || health_.is_store_unavailable())) {

@@ -10,8 +10,8 @@ namespace redoguard {
 // independent of SiteCoordinator, whose step may be waiting for the slow leader.
 class StoreLeaderController {
  public:
-  StoreLeaderController(EventLoop& loop, const InstanceIdentity& identity, const SiteMember& member,
-                        const ClusterObserver& observer, ConfigurationStore& store,
+  StoreLeaderController(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
+                        const SiteMember& member, const ClusterObserver& observer, ConfigurationStore& store,
                         StoreMemberHealth& health);
 
  private:
@@ -24,6 +24,7 @@ class StoreLeaderController {
 
   EventLoop& loop_;
   const InstanceIdentity& identity_;
+  const AgentSettings& settings_;
   const SiteMember& member_;
   const ClusterObserver& observer_;
   ConfigurationStore& store_;

@@ -3,7 +3,7 @@
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 
-#include "testing/simulation/test_scenario.h"
+#include "testing/simulation/test_commands.h"
 
 namespace redoguard {
 namespace {
@@ -169,6 +169,25 @@ TEST(SlowStoreTest, PollThatTimesOutDuringAPauseMovesNoLeader) {
       {.adjust_settings = [](ClusterSettings& settings) {
         settings.sites = {{"a", 3}, {"b", 1}, {"c", 1}};
       }});
+}
+
+// The simulated store has no elections, so only the choice of the site is checked.
+TEST(StoreLeaderTest, LeaderLeavesTheNearStandbyWhileLeasesAreIdle) {
+  for (const bool has_second_standby : {false, true}) {
+    check_scenario(
+        [&](Scenario& scenario) {
+          settle_cluster(scenario);
+          if (has_second_standby) {
+            EXPECT_EQ(scenario.cluster.get_store().get_leader_site(), "b");
+            scenario.cluster_operator.start_protection_change(ProtectionMode::kMaximumProtection, "a,b,c");
+          }
+          scenario.run_for(2s);
+          EXPECT_EQ(scenario.cluster.get_store().get_leader_site(), "c");
+        },
+        {.adjust_settings = [&](ClusterSettings& settings) {
+          settings.instance.agent.failover_timeout = has_second_standby ? 1000ms : 250ms;
+        }});
+  }
 }
 
 }  // namespace
