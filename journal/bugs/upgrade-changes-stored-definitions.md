@@ -27,6 +27,6 @@ a statement that fails only when 0.7.0 runs it, such as a variable of type `regc
 | `ATTACH PARTITION` refused an equal check (regression) | Marks and subscripts were compared | Checks and generated columns are also compared as if both were new. Indexes are not, because a plan would read old entries through the new index of the parent |
 | A domain refused values for ever (regression) | Its check was compared, and a used domain cannot be created again | Undone: it stores no results, so it follows the corrections |
 
-Functions with the first two forms stay open, as does a repeated sequence share after the loss of etcd; see docs/known-issues.md.
+[A later fix](previous-meaning-of-views-and-functions.md) replaced the first two, and covers functions. A repeated sequence share after the loss of etcd stays open; see docs/known-issues.md.
 
 **Tests.** `test_views_keep_their_meaning_or_fail`, `test_definitions_from_before_the_finalization_stay_usable`, `NonBoundaryCountsAsChanged`, `test_definitions_mean_the_same_in_both_releases_or_fail`, `FunctionWithAmbiguousParameterNumbersRaisesAnError`, `PatternsThatCountAsUnchangedHaveEqualResults`, and with the program of 0.7.0 `test_stored_definitions_and_backups_do_not_change_their_meaning`.

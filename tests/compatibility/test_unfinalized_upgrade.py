@@ -46,6 +46,7 @@ NEW_DEFINITIONS = [
     "CREATE FUNCTION catch() RETURNS void LANGUAGE plpgsql"
     " AS 'BEGIN NULL; EXCEPTION WHEN invalid_regular_expression THEN NULL; END'",
     "CREATE FUNCTION subtract(OUT result int, int, int) LANGUAGE plpgsql AS 'BEGIN result := $2; END'",
+    "CREATE FUNCTION find_table() RETURNS void LANGUAGE plpgsql AS 'DECLARE target regclass; BEGIN END'",
 ]
 
 
@@ -155,3 +156,48 @@ def test_previous_release_reads_no_block_from_after_the_finalization(output_dire
         assert set(filter(has_previous_checksum, files)) == previous_files != files
         assert (backup.directory / "catalog-0").read_bytes()[4] == 1
         assert "intact" in backup.run_command("--verify").stdout
+
+
+def test_definitions_without_a_mark_have_the_previous_meaning_or_fail(output_directory):
+    query = "SELECT (SELECT item FROM jsonb_array_elements_text(items) item) FROM orders"
+    definitions = f"""
+        CREATE OR REPLACE VIEW first_items AS {query};
+        CREATE OR REPLACE FUNCTION get_item() RETURNS text LANGUAGE sql AS $${query}$$;
+        CREATE OR REPLACE FUNCTION get_bank(OUT bank text) LANGUAGE plpgsql
+            AS $$BEGIN EXECUTE 'SELECT substring(item, ''1'', ''4'') FROM orders' INTO bank; END$$"""
+    item_queries = ("SELECT * FROM first_items", "SELECT get_item()")
+    with run_archive(output_directory / "cluster", 6) as cluster, cluster.connect("b.1") as connection:
+        connection.execute("CREATE TABLE orders AS SELECT 'ICBC01' AS item, '[1]'::jsonb AS items")
+        connection.execute(definitions)
+        cluster.run_command("upgrade", "finalize")
+        assert connection.execute("SELECT get_bank()").fetchall() == [("ICBC",)]
+        for item_query in item_queries:
+            with pytest.raises(psycopg.errors.FeatureNotSupported, match="another meaning in release 0.7.0"):
+                connection.execute(item_query)
+        connection.execute(definitions)
+        assert connection.execute("SELECT get_bank()").fetchall() == [(None,)]
+        for item_query in item_queries:
+            assert connection.execute(item_query).fetchall() == [("ICBC01",)]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
+def test_dynamic_statement_with_new_syntax_is_refused_before_the_finalization(output_directory):
+    function = """CREATE FUNCTION get_item(OUT item jsonb) LANGUAGE plpgsql
+        AS $$BEGIN EXECUTE 'SELECT value FROM jsonb_array_elements($1)' INTO item USING '[1]'::jsonb; END$$"""
+    with run_archive(output_directory / "cluster", 6) as cluster, cluster.connect("b.1") as connection:
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            connection.execute(function)
+            connection.execute("SELECT get_item()")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_attached_partition_keeps_an_index_with_the_same_text(output_directory):
+    index = f"(name) WHERE {CHANGED_CONDITION}"
+    with run_archive(output_directory / "cluster", 6) as cluster, cluster.connect("b.1") as connection:
+        connection.execute("CREATE TABLE files (name text) PARTITION BY RANGE (name)")
+        connection.execute(f"CREATE INDEX ON files {index}")
+        cluster.run_command("upgrade", "finalize")
+        connection.execute(f"CREATE TABLE new_files (name text); CREATE INDEX ON new_files {index}")
+        connection.execute("ALTER TABLE files ATTACH PARTITION new_files DEFAULT")
+        indexes = connection.execute("SELECT indexname FROM pg_indexes WHERE tablename = 'new_files'")
+        assert indexes.rowcount == 1

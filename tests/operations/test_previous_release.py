@@ -32,6 +32,7 @@ SCHEMA = """
     CREATE ROLE {0}_reader; GRANT SELECT (code) ON banks TO {0}_reader;
     INSERT INTO banks (code, state) VALUES ('A', 'open')
 """
+ITEMS = "jsonb_array_elements(items) item"
 CHANGED_DEFINITIONS = r"""
     CREATE TABLE files (name text);
     CREATE UNIQUE INDEX file_groups ON files (substring(name FROM '\d{4}-(.*?)-'));
@@ -150,47 +151,128 @@ def test_views_keep_their_meaning_or_fail(output_directory, monkeypatch):
         "order_items": ("SELECT value, item FROM orders, jsonb_array_elements(items) AS item", (500, 1)),
         "order_values": ("SELECT value FROM orders, jsonb_array_elements((items))", (500,)),
         "elements": ("SELECT e.e FROM orders, jsonb_array_elements(items) e", (1,)),
+        "banks": ("SELECT substring(code, '1', '4') FROM orders", ("ICBC",)),
+        "letters": ("SELECT substring(code FROM '2' FOR '1') FROM orders", ("C",)),
+        "typed_values": (f"SELECT 1 FROM orders WHERE EXISTS (SELECT FROM {ITEMS} WHERE value > 100)", (1,)),
+        "numbered_items": (
+            "SELECT value, item, ordinality FROM orders, jsonb_array_elements(items) WITH ORDINALITY item",
+            (500, 1, 1),
+        ),
+        "zipped_items": (
+            "SELECT value, a, jsonb_array_elements FROM orders,"
+            " ROWS FROM (generate_series(7, 7), jsonb_array_elements(items)) AS t (a)",
+            (500, 7, 1),
+        ),
     }
-    condition = "EXISTS (SELECT FROM jsonb_array_elements_text(items) item WHERE {}::int > 100 * item::int)"
-    replaced_views = {
-        "large_orders": (f"SELECT code FROM orders WHERE {condition}", "value", "orders.value", "ICBC01"),
-        "banks": ("SELECT substring(code, {}) FROM orders", "'1', '4'", "1, 4", "ICBC"),
+    texts = "jsonb_array_elements_text(items)"
+    ambiguous_sources = {
+        "plain_source": f"{texts} item",
+        "numbered_source": f"{texts} WITH ORDINALITY item",
+        "zipped_source": f"ROWS FROM ({texts}) item",
+        "expanded_source": f"(SELECT * FROM {texts} item) subquery",
     }
+    ambiguous_query = "SELECT code FROM orders WHERE EXISTS (SELECT FROM {} WHERE {}::int > 100)"
     checked_columns = "(id int, body jsonb CONSTRAINT valid CHECK (body[0] IS NOT NULL))"
     definitions = [f"CREATE TABLE parent {checked_columns} PARTITION BY RANGE (id)"]
     definitions += [f"CREATE VIEW {name} AS {query}" for name, (query, _) in kept_views.items()]
-    for name, (query, implicit_text, _, _) in replaced_views.items():
-        definitions.append(f"CREATE VIEW {name} AS {query.format(implicit_text)}")
+    for name, source in ambiguous_sources.items():
+        definitions.append(f"CREATE VIEW {name} AS {ambiguous_query.format(source, 'value')}")
     with connect_after_upgrade(output_directory, monkeypatch, ";".join(definitions)) as connection:
         assert connection.execute("SELECT * FROM information_schema.columns").fetchall()
         queries = dict(connection.execute("SELECT viewname, definition FROM pg_views").fetchall())
         for name, (_, expected_row) in kept_views.items():
             for query in (f"SELECT * FROM {name}", queries[name]):
                 assert connection.execute(query).fetchall() == [expected_row]
-        for name, (query, _, explicit_text, expected_value) in replaced_views.items():
+        for name, source in ambiguous_sources.items():
             with pytest.raises(psycopg.errors.FeatureNotSupported, match=f'view "{name}"'):
                 connection.execute(f"SELECT * FROM {name}")
-            connection.execute(f"CREATE OR REPLACE VIEW {name} AS {query.format(explicit_text)}")
-            assert connection.execute(f"SELECT * FROM {name}").fetchall() == [(expected_value,)]
+            assert connection.execute(queries[name]).fetchall() == [("ICBC01",)]
+            explicit_query = ambiguous_query.format(source, "orders.value")
+            connection.execute(f"CREATE OR REPLACE VIEW {name} AS {explicit_query}")
+            assert connection.execute(f"SELECT * FROM {name}").fetchall() == [("ICBC01",)]
         connection.execute(
             f"CREATE TABLE child {checked_columns}; ALTER TABLE parent ATTACH PARTITION child DEFAULT"
         )
 
 
 @pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.UndefinedFunction, reason="docs/known-issues.md")
-def test_view_with_an_outer_value_of_another_type_keeps_the_catalog_readable(output_directory, monkeypatch):
-    view = """CREATE VIEW large_orders AS SELECT code FROM orders
-        WHERE EXISTS (SELECT FROM jsonb_array_elements(items) item WHERE value > 100)"""
-    with connect_after_upgrade(output_directory, monkeypatch, view) as connection:
-        assert connection.execute("SELECT * FROM information_schema.columns").fetchall()
+def test_functions_keep_their_meaning_or_fail(output_directory, monkeypatch):
+    texts = "jsonb_array_elements_text(items) item"
+    # A body and its result, or None if the body is also valid with another meaning.
+    bodies = {
+        "get_bank": ("sql", "SELECT substring(code, '1', '4') FROM orders", "ICBC"),
+        "get_typed_value": ("sql", f"SELECT (SELECT value + 1 FROM {ITEMS})::text FROM orders", "501"),
+        "get_joined_value": ("sql", f"SELECT value::text FROM orders, {ITEMS}", "500"),
+        "get_field": (
+            "plpgsql",
+            "DECLARE r record; BEGIN SELECT * INTO r FROM jsonb_array_elements('[7]') e; RETURN r.e; END",
+            "7",
+        ),
+        "get_variable": (
+            "plpgsql",
+            "DECLARE value text := 'v'; BEGIN RETURN (SELECT value FROM jsonb_array_elements('[7]') e); END",
+            "v",
+        ),
+        "get_outer_value": ("sql", f"SELECT (SELECT value::text FROM {texts}) FROM orders", None),
+    }
+    definitions = {
+        name: f"CREATE OR REPLACE FUNCTION {name}() RETURNS text LANGUAGE {language} AS $${body}$$"
+        for name, (language, body, _) in bodies.items()
+    }
+    with connect_after_upgrade(output_directory, monkeypatch, ";".join(definitions.values())) as connection:
+        for name, (_, _, expected_value) in bodies.items():
+            if expected_value is None:
+                with pytest.raises(psycopg.errors.FeatureNotSupported, match=f'function "{name}"'):
+                    connection.execute(f"SELECT {name}()")
+            else:
+                assert connection.execute(f"SELECT {name}()").fetchall() == [(expected_value,)]
+        (body,) = connection.execute("SELECT prosrc FROM pg_proc WHERE proname = 'get_bank'").fetchone()
+        assert connection.execute(body).fetchall() == [("ICBC",)]
+
+
+@pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")
+def test_catalog_shows_the_meaning_of_stored_expressions(output_directory, monkeypatch):
+    definitions = """
+        CREATE DOMAIN bank_code AS text CHECK (substring(VALUE, '1', '4') = 'ICBC');
+        CREATE TABLE messages (code bank_code, body jsonb CONSTRAINT valid CHECK (body[0] IS NOT NULL),
+            bank text GENERATED ALWAYS AS (substring(code, '1', '4')) STORED);
+        CREATE UNIQUE INDEX first_items ON messages ((body['0']))"""
+    with connect_after_upgrade(output_directory, monkeypatch, definitions) as connection:
+        insert = "INSERT INTO messages VALUES ('ICBC01', '5'), ('ICBC02', '[1]'), ('ICBC03', '[1]')"
+        assert connection.execute(insert + " RETURNING bank").fetchall() == [("ICBC",)] * 3
+        with pytest.raises(psycopg.errors.CheckViolation):
+            connection.execute("INSERT INTO messages VALUES ('BOCH01', '[2]')")
+        index, check = connection.execute(
+            "SELECT pg_get_indexdef('first_items'::regclass), pg_get_constraintdef(oid)"
+            " FROM pg_constraint WHERE conname = 'valid'"
+        ).fetchone()
+        # As in a restored dump, the new definitions must accept the existing rows.
+        connection.execute(f"DROP INDEX first_items; {index}; ALTER TABLE messages ADD {check}")
+
+
+DUMPED_DEFINITIONS = {
+    "function": (
+        "CREATE FUNCTION get_value() RETURNS text LANGUAGE sql"
+        f" AS $$SELECT (SELECT value::text FROM {ITEMS}) FROM orders$$",
+        "SELECT prosrc FROM pg_proc WHERE proname = 'get_value'",
+        "{}",
+        "500",
+    ),
+    "partitioned table": (
+        "CREATE TABLE parent (items jsonb CONSTRAINT valid CHECK (items[0] IS NOT NULL), id int)"
+        " PARTITION BY RANGE (id)",
+        "SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE conname = 'valid'",
+        "SELECT {} FROM (SELECT '5'::jsonb AS items) scalar",
+        True,
+    ),
+}
 
 
 @pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-def test_function_with_quoted_positions_keeps_its_meaning_or_fails(output_directory, monkeypatch):
-    function = """CREATE FUNCTION get_bank(text) RETURNS text LANGUAGE sql
-        AS $$SELECT substring($1, '1', '4')$$"""
-    with connect_after_upgrade(output_directory, monkeypatch, function) as connection:
-        with contextlib.suppress(psycopg.errors.FeatureNotSupported):
-            assert connection.execute("SELECT get_bank(code) FROM orders").fetchall() == [("ICBC",)]
+@pytest.mark.parametrize("kind", DUMPED_DEFINITIONS)
+def test_dumped_definition_keeps_its_meaning(output_directory, monkeypatch, kind):
+    definition, catalog_query, query_template, expected_value = DUMPED_DEFINITIONS[kind]
+    with connect_after_upgrade(output_directory, monkeypatch, definition) as connection:
+        (text,) = connection.execute(catalog_query).fetchone()
+        assert connection.execute(query_template.format(text)).fetchall() == [(expected_value,)]

@@ -5,10 +5,12 @@
 #include "query/sql/access/plan_access.h"
 #include "query/sql/binder/catalog_binder.h"
 #include "query/sql/binder/query_tree.h"
+#include "query/sql/catalog/previous_meaning.h"
 #include "query/sql/routine/function_record.h"
 
 namespace redoguard::sql {
 
+class QueryBinder;
 struct ViewRecord;
 
 // The parts of a statement that QueryBinder does not bind itself.
@@ -18,6 +20,8 @@ class BindingHost {
   virtual bool open_relation(const QualifiedName& name, Source& source) = 0;
   // Sets the `write_index` and the columns of `item`, whose statement `node` writes.
   virtual void bind_with_write(const Node& node, WithItem& item) = 0;
+  // Calls `bind` with a new binder for `statement`, which adds nothing to the plan.
+  virtual void run_trial_binding(const Node& statement, absl::FunctionRef<void(QueryBinder&)> bind) = 0;
 
  protected:
   ~BindingHost() = default;
@@ -222,6 +226,8 @@ class QueryBinder final : public CatalogBinder {
   // In query_binder_stored.cc.
   void bind_stored_relation(const PgQuery__RangeVar& node, Source& source);
   [[gnu::noinline]] void bind_view(const QualifiedName& name, Source& source);
+  // Of the query of `view_`.
+  [[gnu::noinline]] StoredMeaning find_view_meaning();
   // `node` is its reference, if there is one.
   Expression bind_routine_parameter(size_t index, const Node* node = nullptr);
   [[nodiscard]] static DomainName find_result_domain(const FunctionRecord& record, size_t index);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "query/sql/binder/query_binder.h"
-#include "query/sql/catalog/previous_syntax.h"
 #include "query/sql/functions/operators.h"
 #include "query/sql/types/array.h"
 
@@ -124,31 +123,11 @@ Expression QueryBinder::bind_column_reference(const Node& node) {
   }
   for (const Scope* scope = scope_; fields.size() == 1 && scope != nullptr && column == nullptr;
        scope = scope->parent_) {
-    const auto relations = std::span(scope->relations_).subspan(scope->hidden_relation_count_);
-    // Release 0.7.0 has stored views in which `value` is not also the column of jsonb_array_elements.
-    const auto has_other_column = [&](const VisibleRelation& relation) {
-      return !relation.is_scalar && !relation.needs_qualifier &&
-             std::ranges::count(relation.columns, name, &NamedExpression::name) > 0;
-    };
-    column = view_ != nullptr && name == "value" && std::ranges::count_if(relations, has_other_column) == 1
-                 ? find_column({&*std::ranges::find_if(relations, has_other_column), 1}, name)
-                 : find_column(relations, name);
+    column = find_column(std::span(scope->relations_).subspan(scope->hidden_relation_count_), name);
     has_relation |= !scope->relations_.empty();
-    // In such a view, `value` may also mean the column of an outer query.
-    const auto is_function_column = [&](const VisibleRelation& relation) {
-      return relation.is_scalar && relation.name != name && relation.columns.data() == column;
-    };
-    if (view_ == nullptr || name != "value" || std::ranges::none_of(relations, is_function_column)) continue;
-    for (const Scope* outer = scope->parent_; outer != nullptr; outer = outer->parent_) {
-      if (std::ranges::any_of(std::span(outer->relations_).subspan(outer->hidden_relation_count_),
-                              has_other_column) &&
-          may_have_renamed_column(view_))
-        return make_changed_meaning_error(column->expression.type, access.current_view->name,
-                                          "the unqualified column \"value\"");
-    }
   }
-  // Release 0.7.0 has stored views in which the column of a scalar function has the name of its relation.
-  if (column == nullptr && (fields.size() == 1 || (view_ != nullptr && get_string(*fields[0]) == name))) {
+  // The whole row of a scalar function is its column.
+  if (column == nullptr && fields.size() == 1) {
     const VisibleRelation* relation = find_relation(name);
     if (relation != nullptr && relation->is_scalar) column = relation->columns.data();
   }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "query/sql/binder/query_binder.h"
-#include "query/sql/catalog/previous_syntax.h"
 #include "query/sql/functions/aggregates.h"
 #include "query/sql/functions/function_registry.h"
 #include "query/sql/functions/functions.h"
@@ -124,9 +123,6 @@ Expression QueryBinder::bind_call(const Node& node) {
   if (const std::optional<size_t> index = find_advisory_lock_function(call))
     return bind_advisory_lock(call, *index);
   Expression result = CatalogBinder::bind_typed_node(node);
-  if (result.type.id == TypeId::kText && may_have_string_positions(view_, call))
-    return make_changed_meaning_error(result.type, access.current_view->name,
-                                      "substring with quoted positions");
   if (!result.is_invariant && has_random_call(result)) ++volatile_count_;
   return result;
 }

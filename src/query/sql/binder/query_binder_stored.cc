@@ -79,6 +79,11 @@ std::optional<OverloadMatch> match_overload(const FunctionRecord& record,
   return match;
 }
 
+// `bytes` is the message.
+Value call_unsupported_error(const Call& call) {
+  throw_error(sqlstate::kFeatureNotSupported, "{}", call.expression.bytes);
+}
+
 }  // namespace
 
 void QueryBinder::bind_stored_relation(const PgQuery__RangeVar& node, Source& source) {
@@ -109,7 +114,6 @@ void QueryBinder::bind_view(const QualifiedName& name, Source& source) {
           ? ViewRecord{make_sequence_query(object->name.name), {"last_value", "log_cnt", "is_called"}}
           : decode_record<ViewRecord>(object->definition);
   add_bound_size(object->definition.size());
-  const ParseTree tree(view.query);
   ViewResolver resolver(view, *coercer_.objects);
   const Securable securable{
       object->name.kind == ObjectKind::kSequence ? SecurableKind::kSequence : SecurableKind::kView,
@@ -126,12 +130,35 @@ void QueryBinder::bind_view(const QualifiedName& name, Source& source) {
     scope_ = nullptr;
     view_ = &view;
     coercer_.objects = &resolver;
-    source.queries.push_back(bind_query(*tree.get_root().select_stmt));
+    const StoredMeaning meaning = find_view_meaning();
+    const ParseTree tree(meaning.statement);
+    Query& query = source.queries.emplace_back(bind_query(*tree.get_root().select_stmt));
+    // The error waits for an execution, so that the catalog can still describe the view.
+    if (meaning.is_ambiguous) {
+      query.offset = mark_stable_if(true, make_call(call_unsupported_error, {TypeId::kBigint}, {}));
+      query.offset.bytes = describe_ambiguous_meaning("view", securable.name.name);
+    }
   }
   source.queries[0].names = view.column_names;
   add_query_columns(source);
   scope_->relations_.back().schema = securable.name.schema;
   access.add_source(securable, source.columns.begin, view.column_names);
+}
+
+StoredMeaning QueryBinder::find_view_meaning() {
+  if (view_->uses_current_rules.value) return {view_->query};
+  return find_stored_meaning(view_->query, true, [this](const std::string& query) {
+    const ParseTree tree(query);
+    std::vector<size_t> references;
+    host_.run_trial_binding(tree.get_root(), [&](QueryBinder& trial) {
+      trial.view_ = view_;
+      trial.coercer_.objects = coercer_.objects;
+      trial.construct_depth_ = construct_depth_;
+      std::ignore = trial.bind_query(*tree.get_root().select_stmt);
+      references = std::move(trial.references_);
+    });
+    return references;
+  });
 }
 
 void QueryBinder::set_routine_bindings(const RoutineBindings& bindings) {

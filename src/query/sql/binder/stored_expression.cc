@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "query/sql/binder/binder.h"
+#include "query/sql/catalog/previous_meaning.h"
 #include "query/sql/catalog/previous_syntax.h"
 #include "query/sql/functions/functions.h"
 #include "query/sql/functions/operators.h"
@@ -112,7 +113,7 @@ Expression bind_definition_text(const Table& table, std::string_view text, Expre
 // In stored text a subscript of jsonb means `->`, so a new definition spells out what it means in a query.
 // Only binding tells which brackets are such subscripts.
 std::string replace_jsonb_subscripts(const Table& table, std::string text, ExpressionUse use,
-                                     const ExpressionEnvironment& environment) {
+                                     const ExpressionEnvironment& environment, SubscriptForm form) {
   if (text.find('[') == std::string::npos) return text;
   const auto count_subscripts = [&](std::string_view trial) {
     size_t count = 0;
@@ -121,7 +122,7 @@ std::string replace_jsonb_subscripts(const Table& table, std::string text, Expre
   };
   size_t remaining_count = count_subscripts(text);
   for (size_t bracket_index = 0; remaining_count > 0;) {
-    std::optional<std::string> trial = replace_subscript(text, bracket_index);
+    std::optional<std::string> trial = replace_subscript(text, bracket_index, form);
     if (!trial) throw_unsupported("this subscript of jsonb in a definition");
     try {
       if (const size_t count = count_subscripts(*trial); count < remaining_count) {
@@ -135,6 +136,18 @@ std::string replace_jsonb_subscripts(const Table& table, std::string text, Expre
     ++bracket_index;
   }
   return text;
+}
+
+std::string replace_stored_subscripts(const Table& table, const StoredExpression& stored, ExpressionUse use,
+                                      SubscriptForm form) {
+  std::vector<UsedObject> used_objects = stored.used_objects;
+  UsedObjectResolver objects(used_objects, nullptr, /*is_stored=*/true);
+  const auto ignore_timestamp = [](std::string_view /*text*/) { return int64_t{0}; };
+  return replace_jsonb_subscripts(table, stored.text, use, {ignore_timestamp, &objects}, form);
+}
+
+std::string get_bound_text(const StoredExpression& stored) {
+  return stored.uses_current_pattern_rules.value ? stored.text : restore_integer_positions(stored.text);
 }
 
 void substitute_value(Expression& expression, const Expression& value) {
@@ -195,8 +208,10 @@ Expression store_expression(const Table& table, std::string_view text, Expressio
                             const ExpressionEnvironment& environment, StoredExpression& stored) {
   // Only stored definitions are bound without a catalog, such as the statements of formats 1 and 2.
   if (environment.objects == nullptr) return bind_and_store_text(table, text, use, environment, true, stored);
-  return bind_and_store_text(table, replace_jsonb_subscripts(table, std::string(text), use, environment), use,
-                             environment, false, stored);
+  return bind_and_store_text(
+      table,
+      replace_jsonb_subscripts(table, std::string(text), use, environment, SubscriptForm::kExtractPath), use,
+      environment, false, stored);
 }
 
 void rebind_expression(const Table& table, ExpressionUse use, const ExpressionEnvironment& environment,
@@ -225,20 +240,27 @@ Expression load_expression(const Table& table, const StoredExpression& stored, E
   };
   std::vector<UsedObject> used_objects = stored.used_objects;
   UsedObjectResolver objects(used_objects, nullptr, /*is_stored=*/true);
-  Expression expression = bind_definition_text(table, stored.text, use, {read_timestamp, &objects});
+  Expression expression =
+      bind_definition_text(table, get_bound_text(stored), use, {read_timestamp, &objects});
   if (!stored.uses_current_pattern_rules.value)
     add_pattern_comparisons(expression, describe_definition(table, use));
   return expression;
 }
 
 StoredExpression apply_current_rules(const Table& table, StoredExpression stored) {
-  std::vector<UsedObject> used_objects = stored.used_objects;
-  UsedObjectResolver objects(used_objects, nullptr, /*is_stored=*/true);
-  const auto ignore_timestamp = [](std::string_view /*text*/) { return int64_t{0}; };
-  stored.text = replace_jsonb_subscripts(table, stored.text, {ExpressionUse::kConversion},
-                                         {ignore_timestamp, &objects});
+  stored.text = get_bound_text(stored);
+  stored.text =
+      replace_stored_subscripts(table, stored, {ExpressionUse::kConversion}, SubscriptForm::kExtractPath);
   stored.uses_current_pattern_rules.value = true;
   return stored;
+}
+
+void spell_out_stored_meaning(const Table& table, ExpressionUse use, StoredExpression& stored) try {
+  stored.text = get_bound_text(stored);
+  stored.text = replace_stored_subscripts(table, stored, use, SubscriptForm::kOperator);
+} catch (const SqlError& error) {
+  // A subscript that cannot be replaced must not make the catalog unreadable.
+  if (!error.is_data_dependent()) throw;
 }
 
 std::vector<TypeId> infer_parameter_types(const Table& table, const StoredExpression& stored,
@@ -261,6 +283,7 @@ Table make_domain_table(Type base_type) { return {.columns = {{"value", base_typ
 Expression load_domain_check(const CheckDefinition& check, const Expression& value) {
   // It stores no results, and its domain cannot be created again while a column has that type.
   StoredExpression stored = check.condition;
+  stored.text = get_bound_text(stored);
   stored.uses_current_pattern_rules.value = true;
   Expression condition = load_expression(make_domain_table(value.type), stored, {});
   substitute_value(condition, value);

@@ -42,6 +42,9 @@ void rebind_expression(const Table& table, ExpressionUse use, const ExpressionEn
                                          ExpressionUse use);
 // What a new definition with the text of `stored` would store, whichever release has stored it.
 [[nodiscard]] StoredExpression apply_current_rules(const Table& table, StoredExpression stored);
+// Rewrites the subscripts and the quoted positions of an earlier release, so that a new definition with the
+// resulting text means the same.
+void spell_out_stored_meaning(const Table& table, ExpressionUse use, StoredExpression& stored);
 // The types that the parameters $n in `stored` get from their positions.
 [[nodiscard]] std::vector<TypeId> infer_parameter_types(const Table& table, const StoredExpression& stored,
                                                         const Column* assigned_column);

@@ -4,7 +4,9 @@
 
 #include "query/sql/binder/stored_expression.h"
 #include "query/sql/catalog/system_schema.h"
+#include "query/sql/functions/coercion.h"
 #include "query/sql/parser/name_replacer.h"
+#include "query/sql/parser/parse_tree.h"
 
 namespace redoguard::sql {
 namespace {

@@ -7,7 +7,7 @@
 #include "query/sql/catalog/name_qualifier.h"
 #include "query/sql/catalog/pg_routines.h"
 #include "query/sql/catalog/pg_triggers.h"
-#include "query/sql/catalog/previous_syntax.h"
+#include "query/sql/catalog/previous_meaning.h"
 #include "query/sql/catalog/sequence_state.h"
 #include "query/sql/parser/name_replacer.h"
 #include "query/sql/planner/plan.h"
@@ -362,15 +362,20 @@ std::string format_view_query(SystemExecution& execution, const NamedObject& vie
   std::string query = qualify_view_query(record, path, [&execution](const ObjectName& relation) {
     return list_column_names(list_view_columns(execution.schema, relation.name));
   });
-  std::vector<Column> columns;
-  try {
-    columns = list_query_columns(execution.schema, make_search_path_prefix(path) + query);
-  } catch (const SqlError& error) {
-    // The column names of release 0.7.0 are valid only inside a stored view.
-    if (error.code != sqlstate::kAmbiguousColumn && error.code != sqlstate::kUndefinedColumn) throw;
-    query = add_previous_column_names(std::move(query));
-    columns = list_query_columns(execution.schema, make_search_path_prefix(path) + query);
+  if (!record.uses_current_rules.value) {
+    query = restore_integer_positions(query);
+    // A restored dump gets the mark, so the text must spell out the meaning of release 0.7.0 if it has one.
+    if (std::string previous_query = add_previous_column_names(query); previous_query != query) {
+      try {
+        std::ignore = list_query_columns(execution.schema, make_search_path_prefix(path) + previous_query);
+        query = std::move(previous_query);
+      } catch (const SqlError& error) {
+        if (!error.is_data_dependent()) throw;
+      }
+    }
   }
+  const std::vector<Column> columns =
+      list_query_columns(execution.schema, make_search_path_prefix(path) + query);
   if (list_column_names(columns) == record.column_names) return fmt::format(" {};", query);
   std::vector<std::string> names(record.column_names.size());
   std::ranges::transform(record.column_names, names.begin(), format_identifier);

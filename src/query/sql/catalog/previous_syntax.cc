@@ -1,14 +1,11 @@
 #include "query/sql/catalog/previous_syntax.h"
 
-#include <absl/strings/numbers.h>
-
 #include <algorithm>
-#include <map>
 #include <set>
 
+#include "query/sql/catalog/previous_meaning.h"
 #include "query/sql/functions/previous_regex.h"
 #include "query/sql/parser/scanner.h"
-#include "query/sql/routine/function_statements.h"
 
 namespace redoguard::sql {
 namespace {
@@ -146,11 +143,6 @@ void require_previous_with_order(const PgQuery__WithClause* clause) {
   }
 }
 
-bool is_array_elements_call(const Node& node) {
-  return node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
-         get_function_name(*node.func_call).find("_array_elements") != std::string_view::npos;
-}
-
 // The qualifiers of the columns of tables and views, whose names are the same in both releases.
 std::set<std::string_view> list_stored_relation_names(const Node& root) {
   std::set<std::string_view> with_names;
@@ -186,6 +178,9 @@ void require_previous_step(const RoutineStep& step) {
   const auto require_previous_sql = [](const std::optional<RoutineSql>& sql) {
     if (sql) require_previous_syntax(ParseTree(sql->text).get_root());
   };
+  // Only a type that is not a table can have a name without `fallback_sql`.
+  if (step.kind == StepKind::kDeclare && !step.text.empty() && !step.fallback_sql)
+    throw_new_syntax("a variable of type " + step.text);
   require_previous_sql(step.sql);
   std::ranges::for_each(step.steps, require_previous_step);
   for (const RoutineBranch& branch : step.branches) {
@@ -214,23 +209,6 @@ void require_previous_conditions(std::string_view body) {
         is_condition_name(name) && std::ranges::count(kPreviousConditionNames, name) == 0)
       throw_new_syntax("the condition " + name);
   }
-}
-
-bool has_string_positions(const PgQuery__FuncCall& call) {
-  const auto is_integer_string = [](const Node* node) {
-    const std::string text(find_string_literal(*node).value_or(""));
-    int32_t position = 0;
-    return node->node_case == PG_QUERY__NODE__NODE_A_CONST && absl::SimpleAtoi(text, &position);
-  };
-  return get_function_name(call) == "substring" && call.n_args == 3 && is_integer_string(call.args[1]) &&
-         is_integer_string(call.args[2]);
-}
-
-bool has_renamed_column(const std::string& query) { return add_previous_column_names(query) != query; }
-
-// `bytes` is the message.
-Value call_changed_meaning_error(const Call& call) {
-  throw_error(sqlstate::kFeatureNotSupported, "{}", call.expression.bytes);
 }
 
 }  // namespace
@@ -276,61 +254,6 @@ void require_previous_syntax(const StoredFunction& function) {
   if (function.record.find_renumbered_parameter()) throw_new_syntax("$n after an OUT parameter");
   if (function.record.language != "sql") require_previous_conditions(function.record.body);
   require_previous_step(function.routine.body);
-}
-
-std::string add_previous_column_names(std::string query) {
-  const ParseTree tree(query);
-  std::map<int32_t, const PgQuery__RangeFunction*, std::greater<>> sources;  // By the location of the call.
-  visit_nodes(tree.get_root().base, [&sources](const Node& node) {
-    if (node.node_case != PG_QUERY__NODE__NODE_RANGE_FUNCTION) return;
-    const PgQuery__RangeFunction& source = *node.range_function;
-    const Node& call = *source.functions[0]->list->items[0];
-    if (source.is_rowsfrom == 0 && source.ordinality == 0 && is_array_elements_call(call) &&
-        (source.alias == nullptr || source.alias->n_colnames == 0))
-      sources.emplace(call.func_call->location, &source);
-  });
-  for (const auto& [location, source] : sources) {
-    const std::vector<Token> tokens = scan_tokens(std::string_view(query).substr(location));
-    size_t index = 0;
-    while (!tokens.at(index).is_symbol('(')) ++index;
-    const std::string_view function_name = tokens[index - 1].text;
-    for (int depth = 1; depth > 0;) {
-      const Token& token = tokens.at(++index);
-      depth += token.is_symbol('(') ? 1 : token.is_symbol(')') ? -1 : 0;
-    }
-    if (source->alias != nullptr) index += tokens.at(index + 1).is_word("as") ? 2 : 1;
-    const std::string_view last_text = tokens.at(index).text;
-    query.insert(last_text.data() + last_text.size() - query.data(),
-                 source->alias != nullptr ? fmt::format("({})", format_identifier(source->alias->aliasname))
-                                          : fmt::format(" {0}({0})", function_name));
-  }
-  return query;
-}
-
-bool needs_current_rules_mark(const std::string& view_query) {
-  if (get_active_version() == kFirstClusterVersion) return false;
-  bool has_changed_call = false;
-  visit_nodes(ParseTree(view_query).get_root().base, [&has_changed_call](const Node& node) {
-    has_changed_call |=
-        node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && has_string_positions(*node.func_call);
-  });
-  return has_changed_call || has_renamed_column(view_query);
-}
-
-bool may_have_renamed_column(const ViewRecord* view) {
-  return view != nullptr && !view->uses_current_rules.value && has_renamed_column(view->query);
-}
-
-bool may_have_string_positions(const ViewRecord* view, const PgQuery__FuncCall& call) {
-  return view != nullptr && !view->uses_current_rules.value && has_string_positions(call);
-}
-
-Expression make_changed_meaning_error(Type type, std::string_view view_name, std::string_view construct) {
-  Expression error = mark_stable_if(true, make_call(call_changed_meaning_error, type, {}));
-  error.bytes = fmt::format(
-      "{} in view \"{}\" had another meaning in release 0.7.0; replace the view with one that is explicit",
-      construct, view_name);
-  return error;
 }
 
 }  // namespace redoguard::sql

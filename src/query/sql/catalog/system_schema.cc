@@ -7,6 +7,7 @@
 #include "query/sql/binder/stored_expression.h"
 #include "query/sql/catalog/catalog.h"
 #include "query/sql/catalog/name_qualifier.h"
+#include "query/sql/catalog/previous_meaning.h"
 #include "query/sql/parser/expression_text.h"
 #include "query/sql/routine/function_record.h"
 #include "query/sql/table/foreign_key.h"
@@ -159,12 +160,22 @@ bool is_parenthesized(std::string_view text) {
   });
 }
 
-void add_domain_literal_offsets(CatalogObject& object) {
+bool is_check_or_generation(const TableDefinition& table, const StoredExpression& expression) {
+  return std::ranges::any_of(table.checks,
+                             [&](const auto& check) { return &check.condition == &expression; }) ||
+         std::ranges::any_of(table.columns,
+                             [&](const auto& column) { return &column.generation == &expression; });
+}
+
+void rewrite_domain_expressions(CatalogObject& object) {
   auto domain = decode_record<DomainDefinition>(object.definition);
   const Table table =
       make_domain_table({get_column_type_by_oid(domain.base_type_oid), domain.base_type_modifier});
   add_literal_offsets(domain.default_value, table, {ExpressionUse::kConversion, table.columns.data()});
-  for (CheckDefinition& check : domain.checks) add_literal_offsets(check.condition, table);
+  for (CheckDefinition& check : domain.checks) {
+    add_literal_offsets(check.condition, table);
+    spell_out_stored_meaning(table, {}, check.condition);
+  }
   object.definition = encode_record(domain);
 }
 
@@ -238,7 +249,7 @@ const std::vector<NamedObject>& SystemSchema::get_named_objects() {
   OidSpace oids;
   for (CatalogObject& object : list_objects(store_)) {
     charge_memory_(kObjectSize + object.definition.size());
-    if (object.name.kind == ObjectKind::kDomain) add_domain_literal_offsets(object);
+    if (object.name.kind == ObjectKind::kDomain) rewrite_domain_expressions(object);
     if (const std::optional<int64_t> oid = find_stored_oid(object)) {
       oids.reserve_oid(*oid);
       oids.reserve_oid(*oid + 1);  // That of its array type.
@@ -291,10 +302,19 @@ void SystemSchema::add_table(TableRecord record) {
   const auto rewrite_expression = [&](StoredExpression& expression, std::optional<size_t> column_index = {},
                                       ExpressionUse::Kind kind = ExpressionUse::kConversion) {
     if (!expression.used_objects.empty()) qualify_expression(expression, get_path_());
-    if (expression.timestamp_literals.empty()) return;
+    if (expression.timestamp_literals.empty() && expression.text.find('[') == std::string::npos &&
+        !may_have_previous_meaning(expression.text))
+      return;
     if (!columns) columns = build_columns(record.definition);
-    add_literal_offsets(expression, *columns,
-                        {kind, column_index ? &columns->columns[*column_index] : nullptr});
+    const ExpressionUse use{kind, column_index ? &columns->columns[*column_index] : nullptr};
+    add_literal_offsets(expression, *columns, use);
+    // ATTACH PARTITION accepts equal checks and generated columns of different releases, and must do so again
+    // in a restored dump.
+    const TableDefinition& table = record.definition;
+    if ((table.partition || table.partition_key) && expression.text.find('[') != std::string::npos &&
+        is_check_or_generation(table, expression))
+      return;
+    spell_out_stored_meaning(*columns, use, expression);
   };
   for (size_t index = 0; index < record.definition.columns.size(); ++index) {
     rewrite_expression(record.definition.columns[index].default_value, index);

@@ -23,7 +23,8 @@ std::vector<size_t> match_brackets(std::span<const Token> tokens) {
 
 }  // namespace
 
-std::optional<std::string> replace_subscript(std::string_view expression, size_t bracket_index) {
+std::optional<std::string> replace_subscript(std::string_view expression, size_t bracket_index,
+                                             SubscriptForm form) {
   const std::vector<Token> tokens = scan_tokens(expression);
   size_t open_index = 0;
   while (open_index < tokens.size() && (!tokens[open_index].is_symbol('[') || bracket_index-- > 0))
@@ -39,11 +40,13 @@ std::optional<std::string> replace_subscript(std::string_view expression, size_t
   first_index = counterparts[first_index - 1];
   while (first_index >= 2 && tokens[first_index - 1].is_symbol('.')) first_index -= 2;
   const std::span<const Token> all_tokens = tokens;
-  return fmt::format("{}(jsonb_extract_path({}, ({})::text)){}",
-                     expression.substr(0, tokens[first_index].text.data() - expression.data()),
-                     get_source_text(all_tokens.subspan(first_index, open_index - first_index)),
-                     get_source_text(all_tokens.subspan(open_index + 1, close_index - open_index - 1)),
-                     expression.substr(tokens[close_index].text.data() + 1 - expression.data()));
+  return fmt::format(
+      fmt::runtime(form == SubscriptForm::kOperator ? "{}({} -> ({})){}"
+                                                    : "{}(jsonb_extract_path({}, ({})::text)){}"),
+      expression.substr(0, tokens[first_index].text.data() - expression.data()),
+      get_source_text(all_tokens.subspan(first_index, open_index - first_index)),
+      get_source_text(all_tokens.subspan(open_index + 1, close_index - open_index - 1)),
+      expression.substr(tokens[close_index].text.data() + 1 - expression.data()));
 }
 
 }  // namespace redoguard::sql

@@ -27,6 +27,7 @@ void plan_anonymous_block(Planner& planner, const PgQuery__DoStmt& node) {
     (std::string_view(option->def_elem->defname) == "as" ? record.body : record.language) =
         get_string(*option->def_elem->arg);
   if (record.language != "plpgsql") throw_unsupported(fmt::format("DO in the language {}", record.language));
+  record.uses_current_rules.value = true;
   planner.plan.kind = StatementKind::kChangeObject;
   planner.body.is_anonymous_block = true;
   planner.binder.add_function("inline_code_block", std::move(record));
@@ -140,6 +141,31 @@ Plan plan_with_objects(Planner& planner, const Node& node, std::string_view text
   return plan;
 }
 
+// Plans a statement of RoutineBindings::unmarked_function.
+[[gnu::noinline]] Plan plan_stored_meaning(std::string_view text, std::span<const TypeId> parameter_types,
+                                           const TableMap& tables, const CatalogRowReader& read_row,
+                                           const RoutineBindings& bindings) {
+  std::vector<size_t> references;
+  const auto plan_text = [&](const std::string& statement) {
+    const ParseTree tree(statement);
+    Planner planner(parameter_types, tree.get_root(), tables);
+    planner.binder.set_routine_bindings(bindings);
+    Plan plan = plan_with_objects(planner, tree.get_root(), statement, read_row);
+    references.assign(planner.binder.get_references().begin(), planner.binder.get_references().end());
+    return plan;
+  };
+  const StoredMeaning meaning = find_stored_meaning(text, !bindings.unmarked_function->has_value_field,
+                                                    [&](const std::string& statement) {
+                                                      std::ignore = plan_text(statement);
+                                                      return references;
+                                                    });
+  if (meaning.is_ambiguous) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   describe_ambiguous_meaning("function", bindings.unmarked_function->name));
+  }
+  return plan_text(meaning.statement);
+}
+
 // `find_table` gets a catalog key, and returns nullptr if no table has it. The result is nullptr for a view
 // or a sequence.
 TablePointer resolve_table(const QualifiedName& name, const SearchPath& path,
@@ -167,6 +193,8 @@ Plan make_plan(std::string_view text, std::span<const TypeId> parameter_types,
                                const CatalogRowReader& reader,
                                const std::shared_ptr<const RoutineBindings>& routine_bindings) {
     add_current_cost(statement.size() + tree->token_cost / 4);
+    if (routine_bindings != nullptr && routine_bindings->unmarked_function)
+      return plan_stored_meaning(statement, types, tables, reader, *routine_bindings);
     Planner planner(types, tree->get_root(), tables);
     if (routine_bindings != nullptr) planner.binder.set_routine_bindings(*routine_bindings);
     return plan_with_objects(planner, tree->get_root(), statement, reader);

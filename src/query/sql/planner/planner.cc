@@ -112,6 +112,10 @@ void Planner::bind_with_write(const Node& node, WithItem& item) {
   with_writes.push_back(std::move(write));
 }
 
+void Planner::run_trial_binding(const Node& statement, absl::FunctionRef<void(QueryBinder&)> bind) {
+  bind(std::make_unique<Planner>(std::span<const TypeId>(), statement, known_tables_)->binder);
+}
+
 std::vector<Expression> Planner::set_result_columns(std::vector<NamedExpression> targets) {
   plan.returns_rows = true;
   std::vector<Expression> expressions;

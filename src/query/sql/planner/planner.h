@@ -41,6 +41,7 @@ struct Planner final : BindingHost {
   // Throws 0A000 for a view.
   void open_write_target(const PgQuery__RangeVar& relation, Source& source);
   void bind_with_write(const Node& node, WithItem& item) override;
+  void run_trial_binding(const Node& statement, absl::FunctionRef<void(QueryBinder&)> bind) override;
   // Makes `targets` the result columns and returns their expressions.
   std::vector<Expression> set_result_columns(std::vector<NamedExpression> targets);
   // Called once, after the last expression is bound. The remaining methods require it.

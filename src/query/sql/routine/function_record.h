@@ -44,7 +44,8 @@ struct FunctionRecord {
   std::optional<RoleId> definer_id;  // With SECURITY DEFINER, its owner.
   bool is_trigger = false;      // RETURNS trigger. It then has no parameters, no `results` and no overloads.
   Since<7, bool> is_immutable;  // Only the system catalog distinguishes it from STABLE.
-  Since<7, bool> numbers_outputs;  // It has a renumbered parameter, and 0.7.0 has not created it.
+  Since<7, bool> numbers_outputs;     // It has a renumbered parameter, and 0.7.0 has not created it.
+  Since<7, bool> uses_current_rules;  // See catalog/previous_meaning.h.
 };
 
 [[nodiscard]] std::vector<FunctionRecord> decode_overloads(const CatalogObject& object);
@@ -87,6 +88,13 @@ struct RoutineBindings {
     friend bool operator==(const Record&, const Record&) = default;
   };
 
+  // A function that 0.7.0 may have stored with another meaning.
+  struct UnmarkedFunction {
+    std::string name;
+    bool has_value_field = false;  // Its body has `.value`, which may be the field of a record.
+  };
+
+  std::optional<UnmarkedFunction> unmarked_function;
   std::vector<Parameter> parameters;
   std::vector<Record> records;
   std::vector<Type> result_types;  // The first results are converted to these, unless they are kUnspecified.

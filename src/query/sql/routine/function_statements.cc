@@ -4,6 +4,7 @@
 
 #include "query/sql/access/access_statements.h"
 #include "query/sql/catalog/definition_change.h"
+#include "query/sql/catalog/previous_meaning.h"
 #include "query/sql/catalog/previous_syntax.h"
 #include "query/sql/routine/function_record.h"
 #include "query/sql/types/computation.h"
@@ -243,6 +244,7 @@ void create_function(SchemaStatement& statement, const PgQuery__CreateFunctionSt
         return checked.find_renumbered_parameter().has_value();
       },
       record, name.name);
+  record.uses_current_rules.value = needs_current_rules_mark(record.body);
   std::vector<FunctionRecord> overloads =
       object.definition.empty() ? std::vector<FunctionRecord>() : decode_overloads(object);
   RoleId owner_id = read_creator_id(statement.store);

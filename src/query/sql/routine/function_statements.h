@@ -22,7 +22,7 @@ struct ViewRecord {
   std::string query;
   std::vector<std::string> column_names;
   std::vector<ViewReference> references;  // So no search path applies to the query.
-  // The query may mean something else in 0.7.0, which has not created it; see previous_syntax.h.
+  // The query may mean something else in 0.7.0, which has not created it; see previous_meaning.h.
   Since<7, bool> uses_current_rules;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "query/sql/catalog/previous_meaning.h"
 #include "query/sql/executor/deferred_check.h"
 #include "query/sql/executor/hidden_changes.h"
 #include "query/sql/executor/query_state.h"
@@ -23,6 +24,13 @@ class VisitingSink final : public RowSink {
  private:
   RoutineFrame::RowVisitor visit_row_;
 };
+
+bool has_value_field(std::string_view body) {
+  const std::vector<Token> tokens = scan_tokens(body);
+  return std::ranges::adjacent_find(tokens, [](const Token& first, const Token& second) {
+           return first.is_symbol('.') && second.is_identifier() && second.decode_identifier() == "value";
+         }) != tokens.end();
+}
 
 const Plan& get_root_plan(const Execution& execution) {
   return execution.caller == nullptr ? execution.plan : get_root_plan(*execution.caller);
@@ -257,6 +265,9 @@ RoutineField& RoutineFrame::get_field(const VariableReference& reference) {
 PlanPointer RoutineFrame::make_plan(const std::string& text, RoutineBindings bindings, bool is_result) {
   if (is_result) bindings.function_results = function_.record.results;
   bindings.prefers_columns = function_.record.language == "sql";
+  if (const std::string& body = function_.record.body;
+      !function_.record.uses_current_rules.value && may_have_previous_meaning(body))
+    bindings.unmarked_function = {function_.name, has_value_field(body)};
   cache_.merge_enum_types(caller_.body.enum_types);
   if (trigger_table_ != nullptr) cache_.merge_enum_types(trigger_table_->enum_types);
   bindings.enum_types = cache_.list_enum_types();

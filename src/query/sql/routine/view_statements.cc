@@ -5,6 +5,7 @@
 #include "query/sql/access/plan_access.h"
 #include "query/sql/binder/catalog_binder.h"
 #include "query/sql/catalog/name_qualifier.h"
+#include "query/sql/catalog/previous_meaning.h"
 #include "query/sql/catalog/previous_syntax.h"
 #include "query/sql/planner/plan.h"
 #include "query/sql/routine/function_record.h"
