@@ -39,7 +39,7 @@ A second reviewer, also a model that wrote none of the changes, read the differe
 | `test_random_keys_survive_changes_and_a_failover` | A cache of 6 MiB instead of 64 MiB | Equal. In one run with frequent checkpoints, the table had 14 directory and 673 row pages before the snapshot, and 22 and 892 after the failover. The index has no bucket: its 229 nodes are below the lowest limit of 512, which also applied with 64 MiB. The test does not assert that buckets form |
 | `test_ascending_copy_locks_no_other_row_of_a_table_with_random_keys`, the other process test with buckets | None, but buckets form later | Equal. Its table had 51 directory and 2,857 row pages, and it still fails as expected. The unit tests of buckets set their limit themselves |
 | `test_backup_replaces_an_outdated_page_at_its_next_change[repeated]`, `test_increment_replaces_an_outdated_page_of_its_parent` | None, but their first backup now gets the right page | Weaker: they passed without a repair. Both repairs stay, because a backup that reaches no checked site still stores the outdated page. **Restored** by killing the storage of a and b for the first backup; the logs show both repairs. Each passed 30 of 30 runs |
-| `test_backup_replaces_an_outdated_page_at_its_next_change[followed]`, `test_following_replaces_unchecked_pages_after_the_seed_of_their_site` | The same | **Still weaker.** The first reaches no repair of a page. The second still requires a second base backup, but its row count is right without one. With `back_up_outdated_page`, the first passed and logged the mismatch in all 23 runs that were made, and the second passed one; that change needs 30 runs |
+| `test_backup_replaces_an_outdated_page_at_its_next_change[followed]`, `test_following_replaces_unchecked_pages_after_the_seed_of_their_site` | The same | Weaker: the first reached no repair of a page, and the row count of the second was right without its second base backup. **Restored** with `back_up_outdated_page`, as the reviewer proposed. Each passed 30 of 30 runs |
 | `test_backup_without_standbys_fails_only_for_an_unprotected_commit`, in 608714d9 | Accepts a failure if the redo has an unprotected commit; a timeout of 3 s instead of 2 s | The test is new, and its first version was wrong: the collector can commit while the standby dies, and the command must then fail. A failure for heartbeats alone is still refused, and the last SCN is always checked. A run with such a commit cannot detect the bug. The other edits of that commit only reformat |
 | `test_backup_does_not_take_equal_damage_on_two_sites_for_a_value` | A second case without instances | The old case is equal. The new one accepts "commits may be missing" without evidence of an unprotected commit, but requires the restored value |
 | `test_known_difference`, and 12 cases of `test_open_difference` | Removed | Their bugs are fixed, or narrowed to a new case, and tests that must pass cover the fixes. The removed `copy_data` served only a removed case |

@@ -113,13 +113,8 @@ def restart_checked_sites(cluster):
 def test_backup_replaces_an_outdated_page_at_its_next_change(start_cluster, follows):
     cluster = start_cluster(instance_count=1, settings=SETTINGS)
     backup = Backup(cluster)
-    if follows:
-        lose_inserted_row(cluster, "c")
-        wait_for_checkpoints(cluster, "a", "c")
-        backup.run_command("--site", "c")
-    else:
-        back_up_outdated_page(cluster, backup)
-        restart_checked_sites(cluster)
+    back_up_outdated_page(cluster, backup)
+    restart_checked_sites(cluster)
     with backup.follow_redo() if follows else contextlib.nullcontext():
         scn = commit_statement(cluster, "INSERT INTO notes VALUES (3, 'later row')")
         if follows:
@@ -177,9 +172,8 @@ def test_increment_replaces_an_outdated_page_of_its_parent(start_cluster):
 def test_following_replaces_unchecked_pages_after_the_seed_of_their_site(start_cluster):
     cluster = start_cluster(instance_count=1, settings=SETTINGS)
     backup = Backup(cluster)
-    lose_inserted_row(cluster, "c")
-    wait_for_checkpoints(cluster, "a", "c")
-    backup.run_command("--site", "c")
+    back_up_outdated_page(cluster, backup)
+    restart_checked_sites(cluster)
     cluster.run_command("seed", "c", "--discard-data")
 
     def count_bases():
