@@ -7,6 +7,9 @@ namespace {
 
 constexpr Duration kHeartbeatInterval = 5ms;
 constexpr Duration kProbeInterval = 10ms;
+// Of heartbeats and probes until the load starts. On few cores they would take most of the CPU time from the
+// logins.
+constexpr Duration kSetupPollInterval = 250ms;
 constexpr Duration kReconnectDelay = 25ms;
 constexpr Duration kProbeTimeout = 2s;
 constexpr Duration kConnectTimeout = 5s;
@@ -21,6 +24,13 @@ uint32_t divide_rounding_up(uint32_t dividend, uint32_t divisor) {
   return (dividend + divisor - 1) / divisor;
 }
 
+// `start_time` is that of the last heartbeat or probe.
+void wait_for_next_poll(const RunState& state, TimePoint start_time, Duration interval) {
+  std::this_thread::sleep_until(start_time + interval);
+  while (state.start_time.load() == TimePoint::max() && Clock::now() < start_time + kSetupPollInterval)
+    std::this_thread::sleep_for(kProbeInterval);
+}
+
 }  // namespace
 
 HeartbeatWriter::HeartbeatWriter(const RunState& state)
@@ -32,7 +42,7 @@ void HeartbeatWriter::write_heartbeats(const std::stop_token& stop_token) {
   Connection connection;
   size_t endpoint_index = 0;
   for (uint64_t number = 1; !stop_token.stop_requested();) {
-    const TimePoint next_time = Clock::now() + kHeartbeatInterval;
+    const TimePoint start_time = Clock::now();
     for (size_t attempt = 0; attempt < state_.roles.size(); ++attempt) {
       if (connection && state_.roles[endpoint_index] == EndpointRole::kPrimary) break;
       connection.reset();
@@ -54,7 +64,7 @@ void HeartbeatWriter::write_heartbeats(const std::stop_token& stop_token) {
         connection.reset();
       }
     }
-    std::this_thread::sleep_until(next_time);
+    wait_for_next_poll(state_, start_time, kHeartbeatInterval);
   }
 }
 
@@ -127,14 +137,14 @@ void EndpointMonitor::probe_endpoint(const std::stop_token& stop_token) {
                                                               : sample_lag(connection.get());
   };
   while (!stop_token.stop_requested()) {
-    const TimePoint next_time = Clock::now() + kProbeInterval;
+    const TimePoint start_time = Clock::now();
     if (const QueryOutcome<> outcome = probe_once(); !outcome && outcome.error().sqlstate.empty()) {
       connection.reset();
       role = EndpointRole::kUnreachable;
       std::this_thread::sleep_for(kReconnectDelay);
     }
     is_probed_ = true;
-    std::this_thread::sleep_until(next_time);
+    wait_for_next_poll(state_, start_time, kProbeInterval);
   }
 }
 
