@@ -14,4 +14,4 @@
 
 **Cost.** A member's connection that drops everything from its very first message is found after 10 s instead of 0.6 s, like one that cannot be established. A joining instance reaches its relays and the receivers later, by the time of its other handshakes.
 
-**Still open:** [commits wait for the remaining handshakes](open-slow-join.md).
+**Fixed later:** [commits waited for the remaining handshakes](join-waits-for-handshakes.md).

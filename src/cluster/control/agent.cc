@@ -17,12 +17,12 @@ class Agent::Implementation {
  public:
   Implementation(Runtime& runtime, InstanceIdentity identity, AgentSettings settings,
                  const ConfigurationStoreFactory& create_store,
-                 std::function<ReceiverHealth()> get_receiver_health,
+                 std::function<void(MemberHealth&)> complete_health,
                  std::function<void(const InstanceState&)> on_state)
       : loop_(runtime.create_loop("agent")),
         identity_(std::move(identity)),
         settings_(settings),
-        get_receiver_health_(std::move(get_receiver_health)),
+        complete_health_(std::move(complete_health)),
         on_state_(std::move(on_state)),
         store_(create_store(loop_)),
         server_(loop_, Service::kAgent),
@@ -78,8 +78,12 @@ class Agent::Implementation {
     // A new process must not count as one that reaches the store before its first answer.
     const Duration min_downtime =
         observer_.has_store_answered() ? 0s : settings_.write_lease_duration + settings_.store_timeout;
-    return {has_stalled_loop(), instance_prober_.list_unreachable_instances(), get_receiver_health_(),
-            std::max(observer_.get_store_downtime(), min_downtime), instance_prober_.list_reachable_sites()};
+    MemberHealth health{.has_stalled_loop = has_stalled_loop(),
+                        .unreachable_instances = instance_prober_.list_unreachable_instances(),
+                        .store_downtime = std::max(observer_.get_store_downtime(), min_downtime),
+                        .reachable_sites = instance_prober_.list_reachable_sites()};
+    complete_health_(health);
+    return health;
   }
 
   [[nodiscard]] std::string describe_instance_fault() const {
@@ -132,7 +136,7 @@ class Agent::Implementation {
   EventLoop& loop_;
   const InstanceIdentity identity_;
   const AgentSettings settings_;
-  std::function<ReceiverHealth()> get_receiver_health_;
+  std::function<void(MemberHealth&)> complete_health_;
   std::function<void(const InstanceState&)> on_state_;
   std::unique_ptr<ConfigurationStore> store_;
   RpcServer server_;
@@ -152,10 +156,10 @@ class Agent::Implementation {
 
 Agent::Agent(Runtime& runtime, InstanceIdentity identity, AgentSettings settings,
              const ConfigurationStoreFactory& create_store,
-             std::function<ReceiverHealth()> get_receiver_health,
+             std::function<void(MemberHealth&)> complete_health,
              std::function<void(const InstanceState&)> on_state)
     : implementation_(std::make_unique<Implementation>(runtime, std::move(identity), settings, create_store,
-                                                       std::move(get_receiver_health), std::move(on_state))) {
+                                                       std::move(complete_health), std::move(on_state))) {
 }
 
 Agent::~Agent() = default;

@@ -14,9 +14,10 @@ namespace redoguard {
 class Agent {
  public:
   // `on_state` runs on the agent's loop after every change and lease renewal, and must not block.
-  // `get_receiver_health` runs there too. The agent watches the monitored loops that `runtime` has by now.
+  // `complete_health` runs there before each request to join or renew, and adds what the other components
+  // report. The agent watches the monitored loops that `runtime` has by now.
   Agent(Runtime& runtime, InstanceIdentity identity, AgentSettings settings,
-        const ConfigurationStoreFactory& create_store, std::function<ReceiverHealth()> get_receiver_health,
+        const ConfigurationStoreFactory& create_store, std::function<void(MemberHealth&)> complete_health,
         std::function<void(const InstanceState&)> on_state);
   ~Agent();
   Agent(const Agent&) = delete;

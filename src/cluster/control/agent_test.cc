@@ -61,7 +61,7 @@ class AgentTest : public RoleRulesTest {
                {.sites = sites_, .site = "c", .instance = {1}},
                {},
                [this](EventLoop& loop) { return store_.create_client(loop); },
-               [] { return ReceiverHealth{}; },
+               [](MemberHealth&) {},
                [this](const InstanceState& state) { state_ = state; }};
 };
 

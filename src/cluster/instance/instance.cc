@@ -15,7 +15,8 @@ AccessMode get_access_mode(const InstanceState& state) {
 
 Instance::Instance(Runtime& runtime, const InstanceIdentity& identity, const InstanceSettings& settings,
                    ProgramExecutor& executor, const ConfigurationStoreFactory& create_store)
-    : snapshot_timeout_(settings.log.commit_timeout),
+    : instance_(identity.instance),
+      snapshot_timeout_(settings.log.commit_timeout),
       outage_timeout_(settings.log.outage_timeout),
       writer_(runtime, identity, settings.writer, settings.log, executor),
       log_(runtime, identity, settings.log, settings.shipping, writer_),
@@ -23,8 +24,26 @@ Instance::Instance(Runtime& runtime, const InstanceIdentity& identity, const Ins
       applier_(runtime, identity, settings.applier),
       snapshot_reader_(runtime, identity, settings.snapshot),
       agent_(
-          runtime, identity, settings.agent, create_store, [this] { return receiver_.get_health(); },
+          runtime, identity, settings.agent, create_store, [this](MemberHealth& health) { complete_health(health); },
           [this](const InstanceState& state) { distribute_state(state); }) {}
+
+void Instance::complete_health(MemberHealth& health) {
+  health.receiver = receiver_.get_health();
+  const std::array preparers{&log_.get_link_preparer(), &writer_.get_link_preparer()};
+  // Only this thread changes `view_`.
+  if (view_) {
+    for (LinkPreparer* preparer : preparers) preparer->forget_links();
+    return;
+  }
+  for (InstanceId peer{1}; peer.value <= kMaxStreamCount; ++peer.value) {
+    const auto is_prepared = [peer](const LinkPreparer* preparer) { return preparer->is_prepared(peer); };
+    if (peer != instance_ && !std::ranges::all_of(preparers, is_prepared))
+      health.unprepared_instances.push_back(peer);
+  }
+  // The agent's own handshakes go first, because they have a shorter timeout.
+  if (health.unreachable_instances.size() < kMaxStreamCount - 1) log_.prepare_redo_connections();
+  for (LinkPreparer* preparer : preparers) preparer->prepare_links(health.unreachable_instances);
+}
 
 void Instance::distribute_state(const InstanceState& state) {
   {

@@ -45,8 +45,11 @@ class Instance final : public Engine {
   [[nodiscard]] bool probe_snapshot_reader() { return snapshot_reader_.probe_health(); }
 
  private:
+  // Before each request to join, it also prepares the connections that commits will need.
+  void complete_health(MemberHealth& health);
   void distribute_state(const InstanceState& state);
 
+  InstanceId instance_;
   Duration snapshot_timeout_;
   Duration outage_timeout_;
   Writer writer_;

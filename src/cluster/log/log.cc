@@ -13,13 +13,14 @@ Log::Log(Runtime& runtime, InstanceIdentity identity, LogSettings settings,
       shipping_settings_(shipping_settings),
       writer_(writer),
       server_(loop_, Service::kLog),
+      link_preparer_(loop_, identity_, Service::kLog, server_, [this] { return find_links(); }),
       site_connections_(create_site_connections(runtime, loop_, identity_)),
       signal_(loop_, [this] { process_signal(); }),
       read_gate_(loop_, settings_, [this] { primary_->schedule_batch(); }),
       read_validator_(runtime.create_loop("validator"), identity_.site) {
   handle_peer_messages<PeerState, ReportSamples, AnnounceRoutes, ForwardedPrograms, ForwardedResults,
                        CancelProgram>();
-  handle_link_messages(server_, [this] { return primary_ ? &primary_->get_links() : nullptr; });
+  handle_link_messages(server_, [this] { return find_links(); });
   server_.handle_request<GetUnfinishedPrograms>([this](GetUnfinishedPrograms request, auto responder) {
     server_.send_response(responder, primary_ ? primary_->find_unfinished_programs(std::move(request.ids))
                                               : UnfinishedPrograms{});
@@ -40,6 +41,15 @@ void Log::handle_peer_messages() {
     primary_->schedule_batch();
   }),
    ...);
+}
+
+MemberLinks* Log::find_links() { return primary_ ? &primary_->get_links() : nullptr; }
+
+void Log::prepare_redo_connections() {
+  loop_.post_task([this] {
+    link_preparer_.prepare_connection({identity_.site, {}, Service::kStorage});
+    for (auto& [site, connections] : site_connections_) connections.open_spare_connections(loop_.get_time());
+  });
 }
 
 void Log::update_state(const InstanceState& state) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/log/link_preparer.h"
 #include "cluster/log/read_gate.h"
 #include "cluster/log/read_validator.h"
 #include "cluster/log/submission_queue.h"
@@ -32,6 +33,9 @@ class Log {
 
   void update_state(const InstanceState& state);
   void submit_commit(CommitRequest request, CommitCallback callback);
+  // For an instance that waits to join: opens the connections to storage and to the standbys.
+  void prepare_redo_connections();
+  [[nodiscard]] LinkPreparer& get_link_preparer() { return link_preparer_; }
   [[nodiscard]] ReadGate& get_read_gate() { return read_gate_; }
   [[nodiscard]] const ReadGate& get_read_gate() const { return read_gate_; }
   [[nodiscard]] ReadValidator& get_read_validator() { return read_validator_; }
@@ -42,6 +46,7 @@ class Log {
  private:
   template <typename... Messages>
   void handle_peer_messages();
+  [[nodiscard]] MemberLinks* find_links();
   void apply_state(const InstanceState& state);
   // On another thread, while the loop has stalled: answers the clients that wait for it.
   void abandon_requests();
@@ -58,6 +63,7 @@ class Log {
   ShippingSettings shipping_settings_;
   WriterEndpoint& writer_;
   RpcServer server_;
+  LinkPreparer link_preparer_;
   SiteConnectionsMap site_connections_;
   WakeupSignal signal_;
   CallbackRegistry<CommitResult> commit_callbacks_;

@@ -21,6 +21,7 @@ MemberLinks::Link::Link(EventLoop& loop, const Address& address, FencingToken to
 
 void MemberLinks::change_membership(const SiteView& view) {
   membership_id_ = view.membership_id;
+  applier_ = view.applier.instance;
   stream_writers_ = view.stream_writers;
   peers_.clear();
   for (uint32_t index = 0; index < links_.size(); ++index) {

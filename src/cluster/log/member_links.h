@@ -58,6 +58,7 @@ class MemberLinks {
   [[nodiscard]] RpcClient* find_client(InstanceId instance, size_t size = 0);
 
   [[nodiscard]] InstanceId get_instance() const { return instance_; }
+  [[nodiscard]] InstanceId get_applier() const { return applier_; }
   [[nodiscard]] std::span<const InstanceId> get_peers() const { return peers_; }
   // Has no token unless `instance` is a member.
   [[nodiscard]] Assignment get_member(InstanceId instance) const;
@@ -97,6 +98,7 @@ class MemberLinks {
   Service service_;
   ScnClock& clock_;
   uint64_t membership_id_ = 0;
+  InstanceId applier_;
   std::vector<Assignment> stream_writers_;
   std::vector<InstanceId> peers_;
   std::array<std::unique_ptr<Link>, kMaxStreamCount> links_;

@@ -12,13 +12,14 @@ Writer::Writer(Runtime& runtime, InstanceIdentity identity, WriterSettings setti
       log_settings_(log_settings),
       executor_(executor),
       server_(loop_, Service::kWriter),
+      link_preparer_(loop_, identity_, Service::kWriter, server_, [this] { return find_links(); }),
       signal_(loop_, [this] {
         if (primary_) primary_->schedule_batch();
       }) {
   handle_peer_messages<RequestPage, TransferPage, GrantPage, ReleasePage, ReplaceHint, DemandPage,
                        AnnounceRowLocks, AcknowledgeRowLocks, RevokeRowLocks, ReleaseRowLocks,
                        ReportLongRun>();
-  handle_link_messages(server_, [this] { return primary_ ? &primary_->get_context().links : nullptr; });
+  handle_link_messages(server_, [this] { return find_links(); });
 }
 
 Writer::~Writer() = default;
@@ -30,6 +31,8 @@ void Writer::handle_peer_messages() {
   }),
    ...);
 }
+
+MemberLinks* Writer::find_links() { return primary_ ? &primary_->get_context().links : nullptr; }
 
 void Writer::attach_channel(std::shared_ptr<WriterChannel> channel) {
   loop_.post_task([this, channel = std::move(channel)] {

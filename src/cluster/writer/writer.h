@@ -17,12 +17,14 @@ class Writer final : public WriterEndpoint {
 
   void attach_channel(std::shared_ptr<WriterChannel> channel) override;
   [[nodiscard]] WakeupSignal& get_signal() override { return signal_; }
+  [[nodiscard]] LinkPreparer& get_link_preparer() { return link_preparer_; }
   // See Engine::release_locks. Thread-safe.
   void release_locks(uint64_t owner_id);
 
  private:
   template <typename... Messages>
   void handle_peer_messages();
+  [[nodiscard]] MemberLinks* find_links();
 
   EventLoop& loop_;
   InstanceIdentity identity_;
@@ -30,6 +32,7 @@ class Writer final : public WriterEndpoint {
   LogSettings log_settings_;
   ProgramExecutor& executor_;
   RpcServer server_;
+  LinkPreparer link_preparer_;
   WakeupSignal signal_;
   std::unique_ptr<PrimaryWriter> primary_;
 };

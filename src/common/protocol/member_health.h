@@ -24,6 +24,8 @@ struct MemberHealth {
   ReceiverHealth receiver;
   Duration store_downtime{};                 // Since the configuration store last answered this instance.
   std::vector<std::string> reachable_sites;  // Their ingests answer. Empty on a site with one instance.
+  // In a request to join: the instances with which its log or writer still lacks a connection.
+  std::vector<InstanceId> unprepared_instances;
 };
 
 }  // namespace redoguard

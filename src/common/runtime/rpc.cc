@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/runtime/client_connection.h"
+#include "common/runtime/prepared_connections.h"
 
 namespace redoguard {
 namespace {
@@ -15,14 +16,17 @@ void log_invalid_notification(uint16_t type, const Error& error) {
 
 }  // namespace
 
-RpcClient::RpcClient(EventLoop& loop, Address address)
+RpcClient::RpcClient(EventLoop& loop, Address address, uint64_t first_request_id)
     : loop_(loop),
       address_(std::move(address)),
+      last_request_id_(first_request_id - 1),
       deadline_timer_(loop.create_timer([this] { check_deadlines(); })) {}
 
 Connection& RpcClient::get_connection() {
   if (!connection_) {
-    connection_ = open_client_connection(loop_, address_);
+    if (PreparedConnections* prepared = loop_.get_prepared_connections())
+      connection_ = prepared->take_connection(address_);
+    if (!connection_) connection_ = open_client_connection(loop_, address_);
     connection_->set_handlers({[this](const Message& message) { dispatch_message(message); },
                                [this] { fail_connection(ErrorCode::kUnavailable, "connection closed"); }});
   }
@@ -92,7 +96,9 @@ void RpcClient::fail_connection(ErrorCode code, std::string_view reason) {
 RpcServer::RpcServer(EventLoop& loop, Service service)
     : listener_(loop.listen_for_service(service, [this](std::unique_ptr<Connection> connection) {
         accept_connection(std::move(connection));
-      })) {}
+      })) {
+  handle_request<Ping>([this](Ping, auto responder) { send_response(responder, EmptyResponse{}); });
+}
 
 size_t RpcServer::get_queued_size(PeerId peer) {
   const Connection* connection = find_connection(peer);

@@ -19,6 +19,12 @@ struct EmptyResponse {};
 inline constexpr uint16_t kResponseMessageType = 1;
 inline constexpr uint16_t kErrorMessageType = 2;
 
+// Every RpcServer answers it. Releases up to 0.7.0 refuse it.
+struct Ping {
+  static constexpr uint16_t kType = 3;
+  using Response = EmptyResponse;
+};
+
 template <typename T>
 void send_encoded(Connection& connection, uint16_t type, uint64_t request_id, const T& value) {
   thread_local Bytes header;
@@ -38,7 +44,7 @@ template <typename T>
 // Destroying the client drops its pending callbacks; that is allowed inside a callback.
 class RpcClient {
  public:
-  RpcClient(EventLoop& loop, Address address);
+  RpcClient(EventLoop& loop, Address address, uint64_t first_request_id = 1);
 
   // `callback` runs exactly once, never inside this call. A timeout closes the connection, which fails all
   // other pending requests, so that a retry never queues behind a dead connection. If `Request` has a member
@@ -74,6 +80,8 @@ class RpcClient {
   [[nodiscard]] bool has_connection() const { return connection_ != nullptr; }
   [[nodiscard]] size_t get_queued_size() const { return connection_ ? connection_->get_queued_size() : 0; }
   [[nodiscard]] uint64_t get_read_count() const { return connection_ ? connection_->get_read_count() : 0; }
+  // The caller must replace the handlers of the connection, and destroy this client.
+  [[nodiscard]] std::unique_ptr<Connection> release_connection() && { return std::move(connection_); }
 
   ~RpcClient() { state_->is_destroyed = true; }
   RpcClient(const RpcClient&) = delete;
@@ -106,7 +114,7 @@ class RpcClient {
   std::shared_ptr<CallbackState> state_ = std::make_shared<CallbackState>();
   std::unique_ptr<Connection> connection_;
   absl::btree_map<uint64_t, PendingRequest> pending_requests_;
-  uint64_t last_request_id_ = 0;
+  uint64_t last_request_id_;
   std::unique_ptr<Timer> deadline_timer_;
   TimePoint timer_deadline_;
 };

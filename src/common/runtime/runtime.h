@@ -88,6 +88,8 @@ class Listener {
   virtual ~Listener() = default;
 };
 
+class PreparedConnections;
+
 // A single thread of execution. post_task and the get_ functions are thread-safe; everything else is
 // called on the loop itself, or before the runtime starts.
 class EventLoop {
@@ -107,6 +109,10 @@ class EventLoop {
   [[nodiscard]] virtual std::unique_ptr<Listener> listen_for_service(
       Service service, std::function<void(std::unique_ptr<Connection>)> on_accept) = 0;
 
+  // For RpcClient; nullptr on most loops.
+  [[nodiscard]] PreparedConnections* get_prepared_connections() const { return prepared_connections_; }
+  void set_prepared_connections(PreparedConnections* connections) { prepared_connections_ = connections; }
+
   // The CPU time that the thread has used, if it runs or waits for a core or for memory; nothing otherwise.
   [[nodiscard]] virtual std::optional<Duration> get_cpu_time_if_runnable() const { return std::nullopt; }
   // The current task is about to process or free `size` bytes, so it may take longer without counting as a
@@ -120,6 +126,7 @@ class EventLoop {
 
  private:
   std::atomic<uint64_t> bulk_work_size_ = 0;
+  PreparedConnections* prepared_connections_ = nullptr;
 };
 
 struct MonitoredLoop {

@@ -6,24 +6,36 @@
 namespace redoguard {
 namespace {
 
-TEST(SlowJoinTest, CommitsContinueWhileAJoiningInstanceConnects) {
-  check_scenario_with_expected_failure(
-      [](Scenario& scenario) {
-        const Host member{"a", {1}};
-        const Host joiner{"a", {2}};
-        Network& network = scenario.environment.get_network();
-        scenario.cluster.stop_host(joiner);
-        scenario.run_for(2s);
-        network.set_service_cut(joiner, member, Service::kLog, true);
-        scenario.cluster.start_host(joiner);
-        scenario.run_for(1s);
-        check_known_commit_gap(measure_commit_gap(scenario, 3s), failure_timing::kMaxRecoveryTime);
-        network.set_service_cut(joiner, member, Service::kLog, false);
-      },
-      {.adjust_settings = [](ClusterSettings& settings) {
-        settings.sites = {{"a", 2}, {"b", 2}, {"c", 1}};
-      }});
+const Host kMember{"a", {1}};
+const Host kJoiner{"a", {2}};
+
+void use_two_instances(ClusterSettings& settings) { settings.sites = {{"a", 2}, {"b", 2}, {"c", 1}}; }
+
+void restart_joiner(Scenario& scenario) {
+  scenario.cluster.stop_host(kJoiner);
+  scenario.run_for(2s);
+  scenario.cluster.start_host(kJoiner);
 }
+
+class SlowJoinTest : public testing::TestWithParam<Service> {};
+
+TEST_P(SlowJoinTest, CommitsContinueWhileAJoiningInstanceConnects) {
+  check_scenario(
+      [](Scenario& scenario) {
+        Network& network = scenario.environment.get_network();
+        restart_joiner(scenario);
+        network.set_service_cut(kJoiner, kMember, GetParam(), true);
+        scenario.run_for(1s);
+        EXPECT_LE(measure_commit_gap(scenario, 3s), failure_timing::kMaxRecoveryTime);
+        EXPECT_EQ(scenario.workload.get_access_mode(kJoiner), AccessMode::kUnavailable);
+        network.set_service_cut(kJoiner, kMember, GetParam(), false);
+        scenario.run_until_all_writable("a");
+      },
+      {.adjust_settings = use_two_instances});
+}
+
+INSTANTIATE_TEST_SUITE_P(Services, SlowJoinTest,
+                         testing::Values(Service::kLog, Service::kWriter, Service::kApplier));
 
 }  // namespace
 }  // namespace redoguard

@@ -15,7 +15,16 @@ bool is_store_overdue(const MemberHealth& health) {
 void HealthArbiter::record_health(InstanceId instance, MemberHealth health, TimePoint now) {
   Report& report = reports_[instance];
   report.health = std::move(health);
+  if (report.is_starved && report.fault_time && now - report.time > failure_timing::kRenewalSilenceLimit)
+    report.fault_time = now;
   report.time = now;
+}
+
+void HealthArbiter::record_silence(InstanceId instance, TimePoint join_time, TimePoint now) {
+  Report& report = reports_.at(instance);
+  const bool was_silent = std::exchange(report.was_silent, true);
+  report.is_starved = was_silent && now - join_time < failure_timing::kEvictionTimeout + failure_timing::kRejoinDelay;
+  if (report.is_starved) report.fault_time = now;
 }
 
 Result<> HealthArbiter::check_admission(InstanceId instance, TimePoint now) {
@@ -28,9 +37,10 @@ Result<> HealthArbiter::check_admission(InstanceId instance, TimePoint now) {
       return health;
     }
     if (fault_time && now - *fault_time < failure_timing::kRejoinDelay) {
-      return make_error(ErrorCode::kConflict, "it had a stalled loop or a failed link less than {} ms ago",
+      return make_error(ErrorCode::kConflict, "it had a stalled loop, a failed link or a pause less than {} ms ago",
                         failure_timing::kRejoinDelay / 1ms);
     }
+    if (Result<> preparation = check_preparation(instance); !preparation) return preparation;
   }
   fault_time.reset();
   return {};
@@ -49,6 +59,17 @@ Result<> HealthArbiter::check_health(InstanceId instance, TimePoint now) const {
     if (!get_health(member.instance).has_stalled_loop && has_link_failed(instance, member.instance)) {
       return make_error(ErrorCode::kConflict, "it has no connection to or from instance {}", member.instance);
     }
+  }
+  return {};
+}
+
+Result<> HealthArbiter::check_preparation(InstanceId instance) const {
+  // No commit would wait for its handshakes.
+  if (view_.record.role != SiteRole::kPrimary || view_.verification.protection_term == 0) return {};
+  for (const Assignment& member : view_.members) {
+    if (!get_health(member.instance).has_stalled_loop &&
+        std::ranges::count(get_health(instance).unprepared_instances, member.instance) != 0)
+      return make_error(ErrorCode::kConflict, "it is still connecting to the members");
   }
   return {};
 }

@@ -21,6 +21,9 @@ class HealthArbiter {
   explicit HealthArbiter(const SiteView& view) : view_(view) {}
 
   void record_health(InstanceId instance, MemberHealth health, TimePoint now);
+  // For a member that has joined at `join_time`, and is evicted for its silence. If that recurs at once, it
+  // joins again only after kRejoinDelay without a pause, because each join and eviction delays commits.
+  void record_silence(InstanceId instance, TimePoint join_time, TimePoint now);
   // kConflict if `instance` would stop the site by joining. Requires its report.
   Result<> check_admission(InstanceId instance, TimePoint now);
   // Call it every kMembershipCheckInterval, and evict the member that it returns.
@@ -36,9 +39,12 @@ class HealthArbiter {
     TimePoint time;
     // Set from an eviction until the next admission: when the instance last had a fault.
     std::optional<TimePoint> fault_time;
+    bool was_silent = false;  // It has ever been evicted for that.
+    bool is_starved = false;  // Its last such eviction followed its join at once.
   };
 
   [[nodiscard]] Result<> check_health(InstanceId instance, TimePoint now) const;
+  [[nodiscard]] Result<> check_preparation(InstanceId instance) const;
   void count_applier_stall(TimePoint now);
   [[nodiscard]] std::optional<InstanceId> find_stalled_member() const;
   [[nodiscard]] std::optional<InstanceId> find_disconnected_member(TimePoint now) const;
