@@ -39,4 +39,4 @@ before the link was delayed, against a limit of 150 ms. With one cluster at a ti
 ## Limits
 
 Groups with row locks run on the coordinator, which is the lowest instance. The applier is the first instance that joins storage, so a start or a restart of storage can give both roles to one instance.
-The coordinator could be the lowest instance that is not the applier. That was not built: it moves the lock table in every fault test that restarts an instance, so they would all have to be repeated.
+The coordinator could be the lowest instance that is not the applier. That was built [only later](../bugs/coordinator-beside-the-applier.md): it moves the lock table in every fault test that restarts an instance, so they would all have to be repeated.

@@ -100,6 +100,9 @@ PeerGroup::InstanceList PeerGroup::list_available_instances() const {
     const PeerState& state = get_state(instance);
     if (state.is_ready && !state.is_draining && state.leased_time) instances.push_back(instance);
   }
+  // The writer beside the applier has a fifth of the cache.
+  if (!instances.empty() && instances.front() == links_.get_applier())
+    std::ranges::rotate(instances, instances.begin() + 1);
   return instances;
 }
 

@@ -38,8 +38,8 @@ class PeerGroup {
   [[nodiscard]] Scn get_confirmed_scn() const;
   // Every member has answered the probes up to this one.
   [[nodiscard]] uint64_t get_answered_probe_number() const;
-  // The members that can run the programs of others, in ascending order. The first is the coordinator,
-  // because the applier starts on the last.
+  // The members that can run the programs of others, in ascending order, except that the applier's is never
+  // the first of several. The first is the coordinator.
   [[nodiscard]] InstanceList list_available_instances() const;
   // The available instances whose link to the synchronous standby is much slower than that of another one.
   [[nodiscard]] const InstanceList& get_lagging_instances() const { return late_instances_; }

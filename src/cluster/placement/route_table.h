@@ -46,7 +46,7 @@ inline constexpr uint64_t kMinBatchSize = 8 * kKibibyte;
   return instances.front();
 }
 
-// `available_instances` is ascending, and its first one is the coordinator. `late_instances` are those of
+// The first of `available_instances` is the coordinator. `late_instances` are those of
 // them with a late link to the synchronous standby, and run only their own programs. The first other one
 // replaces a late or absent instance.
 [[nodiscard]] inline InstanceId select_executor(const RouteTable& routes, const RoutingKey& key,
