@@ -159,8 +159,7 @@ Agent::Agent(Runtime& runtime, InstanceIdentity identity, AgentSettings settings
              std::function<void(MemberHealth&)> complete_health,
              std::function<void(const InstanceState&)> on_state)
     : implementation_(std::make_unique<Implementation>(runtime, std::move(identity), settings, create_store,
-                                                       std::move(complete_health), std::move(on_state))) {
-}
+                                                       std::move(complete_health), std::move(on_state))) {}
 
 Agent::~Agent() = default;
 

@@ -24,7 +24,8 @@ Instance::Instance(Runtime& runtime, const InstanceIdentity& identity, const Ins
       applier_(runtime, identity, settings.applier),
       snapshot_reader_(runtime, identity, settings.snapshot),
       agent_(
-          runtime, identity, settings.agent, create_store, [this](MemberHealth& health) { complete_health(health); },
+          runtime, identity, settings.agent, create_store,
+          [this](MemberHealth& health) { complete_health(health); },
           [this](const InstanceState& state) { distribute_state(state); }) {}
 
 void Instance::complete_health(MemberHealth& health) {

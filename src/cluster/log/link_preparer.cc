@@ -7,15 +7,15 @@ namespace redoguard {
 LinkPreparer::LinkPreparer(EventLoop& loop, const InstanceIdentity& identity, Service service,
                            RpcServer& server, std::function<MemberLinks*()> find_links)
     : loop_(loop), site_(identity.site), instance_(identity.instance), service_(service) {
-  server.handle_request<PrepareLink>(
-      [this, &server, find_links = std::move(find_links)](const PrepareLink& request, auto responder) {
-        const MemberLinks* links = find_links();
-        const PrepareLink::Response response{links != nullptr && links->get_applier() == instance_};
-        connections_.send_request({site_, request.sender, service_}, Ping{},
-                                  [&server, responder, response](const Result<EmptyResponse>& result) {
-                                    server.send_response(responder, result.map([&](auto) { return response; }));
-                                  });
-      });
+  server.handle_request<PrepareLink>([this, &server, find_links = std::move(find_links)](
+                                         const PrepareLink& request, auto responder) {
+    const MemberLinks* links = find_links();
+    const PrepareLink::Response response{links != nullptr && links->get_applier() == instance_};
+    connections_.send_request({site_, request.sender, service_}, Ping{},
+                              [&server, responder, response](const Result<EmptyResponse>& result) {
+                                server.send_response(responder, result.map([&](auto) { return response; }));
+                              });
+  });
 }
 
 void LinkPreparer::prepare_links(std::vector<InstanceId> unreachable_instances) {

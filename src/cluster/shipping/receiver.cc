@@ -49,6 +49,8 @@ void Receiver::apply_state(const InstanceState& state) {
   if (!role_->barrier || role_->barrier->get_protection_term() != configuration.protection_term) {
     role_->barrier.emplace(configuration.protection_term, configuration.stream_count);
   }
+  // A starved instance may have a lease only for a moment after each of its pauses.
+  if (role_->is_renewal_overdue && has_lease()) renewal_timer_->start_after(0s);
   renew_ingest_if_urgent();
 }
 
@@ -194,7 +196,8 @@ Acknowledgement Receiver::make_acknowledgement() const {
 void Receiver::renew_ingest() {
   if (!role_) return;
   renewal_timer_->start_after(settings_.keepalive_interval);
-  if (!has_lease()) return;
+  role_->is_renewal_overdue = !has_lease();
+  if (role_->is_renewal_overdue) return;
   check_ingest();
   if (is_open()) {
     check_barrier();

@@ -45,6 +45,7 @@ class Receiver {
     std::optional<RpcClient> storage;
     std::optional<Barrier> barrier;
     Acknowledgement acknowledgement;  // Of the last renewal.
+    bool is_renewal_overdue = false;  // One was skipped for lack of a lease.
     bool is_verifying = false;
     std::optional<RpcClient> applier;
     TimePoint next_applier_check_time;

@@ -23,7 +23,8 @@ void HealthArbiter::record_health(InstanceId instance, MemberHealth health, Time
 void HealthArbiter::record_silence(InstanceId instance, TimePoint join_time, TimePoint now) {
   Report& report = reports_.at(instance);
   const bool was_silent = std::exchange(report.was_silent, true);
-  report.is_starved = was_silent && now - join_time < failure_timing::kEvictionTimeout + failure_timing::kRejoinDelay;
+  report.is_starved =
+      was_silent && now - join_time < failure_timing::kEvictionTimeout + failure_timing::kRejoinDelay;
   if (report.is_starved) report.fault_time = now;
 }
 
@@ -37,7 +38,8 @@ Result<> HealthArbiter::check_admission(InstanceId instance, TimePoint now) {
       return health;
     }
     if (fault_time && now - *fault_time < failure_timing::kRejoinDelay) {
-      return make_error(ErrorCode::kConflict, "it had a stalled loop, a failed link or a pause less than {} ms ago",
+      return make_error(ErrorCode::kConflict,
+                        "it had a stalled loop, a failed link or a pause less than {} ms ago",
                         failure_timing::kRejoinDelay / 1ms);
     }
     if (Result<> preparation = check_preparation(instance); !preparation) return preparation;

@@ -47,7 +47,7 @@ Result<MembershipResponse> Membership::join_site(InstanceId instance, PeerId pee
     return tl::unexpected(admission.error());
   }
   const FailureDetector detector(settings_.eviction_timeout, 2 * settings_.maintenance_interval, now);
-  Member& member = members_.emplace(instance, Member{generate_token(), peer, detector}).first->second;
+  Member& member = members_.emplace(instance, Member{generate_token(), peer, detector, now}).first->second;
   spdlog::info("member joined: instance={}", instance);
   publish_view(instance);
   return grant_lease(member);
@@ -79,9 +79,11 @@ void Membership::evict_peer(PeerId peer) {
 
 void Membership::check_members() {
   const TimePoint now = loop_.get_time();
-  const auto advance_timeout = [&](InstanceId, Member& member) {
+  const auto advance_timeout = [&](InstanceId instance, Member& member) {
     member.renewal_detector.advance_timeout(now);
-    return member.renewal_detector.has_failed();
+    if (!member.renewal_detector.has_failed()) return false;
+    arbiter_.record_silence(instance, member.join_time, now);
+    return true;
   };
   if (evict_members("it stopped renewing its lease", advance_timeout)) publish_view();
   if (const auto eviction = arbiter_.choose_eviction(now)) {

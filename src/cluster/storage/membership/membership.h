@@ -39,6 +39,7 @@ class Membership {
     FencingToken incarnation;
     PeerId peer = 0;
     FailureDetector renewal_detector;
+    TimePoint join_time;
     TimePoint lease_deadline;
   };
 
