@@ -6,6 +6,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Iterator
 
+import psycopg
 import pytest
 
 from drivers.wire import WireClient, make_bind, make_execute, make_message, make_parse, make_query
@@ -14,6 +15,8 @@ from harness import Cluster
 PADDING = "x" * 700
 UPDATE = f"UPDATE wallets SET balance = balance + {{}} WHERE id = {{}} AND padding = '{PADDING}'"
 LARGE_UPDATE = "UPDATE wallets SET balance = balance + 1 RETURNING balance, repeat('x', 1000000)"
+# A single attempt of an expected failure can succeed if no transfer interferes.
+OPEN_BUG_ATTEMPT_COUNT = 20
 
 
 @contextlib.contextmanager
@@ -108,11 +111,12 @@ def test_very_large_result_that_is_fetched_after_a_later_write_never_conflicts(s
         assert last_response == (b"C", b"SELECT 80\0")
 
 
-@pytest.mark.xfail(strict=False, reason="a bulk write sends results above 64 MiB before its commit")
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.SerializationFailure, reason="docs/known-issues.md")
 def test_bulk_write_with_a_very_large_result_never_conflicts(start_cluster) -> None:
     cluster = start_cluster(instance_count=2)
     with run_transfers(cluster, 5000), cluster.connect() as connection:
-        connection.execute("UPDATE wallets SET balance = balance + 1 RETURNING balance, repeat('x', 15000)")
+        for _ in range(OPEN_BUG_ATTEMPT_COUNT):
+            connection.execute("UPDATE wallets SET balance = balance + 1 RETURNING balance, repeat('x', 15000)")
 
 
 def commit_write_after_query(client: WireClient, query: str) -> list[tuple[bytes, Any]]:
@@ -134,9 +138,10 @@ def test_write_with_current_scn_and_other_session_functions_never_conflicts(star
         assert responses.count((b"N", b"01000")) == 1
 
 
-@pytest.mark.xfail(strict=False, reason="a program cannot give a variable another value than the session has")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_write_that_stores_current_scn_in_a_variable_never_conflicts(start_cluster) -> None:
     cluster = start_cluster(instance_count=2)
     with run_transfers(cluster, 20_000), WireClient(cluster.connect()) as client:
         client.exchange_messages(make_query("SET statement_timeout = '3s'"))
-        commit_write_after_query(client, "SELECT set_config('application_name', current_scn()::text, true)")
+        for _ in range(OPEN_BUG_ATTEMPT_COUNT):
+            commit_write_after_query(client, "SELECT set_config('application_name', current_scn()::text, true)")

@@ -75,19 +75,28 @@ def test_database_moves_in_both_directions(shared_cluster, postgres, tmp_path):
         drop_schemas(redoguard)
 
 
-@pytest.mark.xfail(strict=True, reason="the subquery that hides the added column has only one alias")
-def test_view_with_two_spellings_of_a_table_is_dumped_after_an_added_column(shared_cluster):
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "items.id > 1",
+        "items.id > 0 AND EXISTS (SELECT FROM (SELECT 2 AS id) items WHERE items.id = dump_names.items.id)",
+        "id IN (SELECT items.id + 1 FROM dump_names.items UNION SELECT items.id + 5)",
+    ],
+)
+def test_view_with_two_spellings_of_a_table_is_dumped_after_an_added_column(shared_cluster, condition):
     environment = get_client_environment(shared_cluster, "a.1")
-    schema_script = """
+    schema_script = f"""
         CREATE SCHEMA dump_names;
         CREATE TABLE dump_names.items (id bigint PRIMARY KEY);
-        CREATE VIEW dump_names.item_list AS SELECT dump_names.items.* FROM dump_names.items
-            WHERE items.id > 0;
+        INSERT INTO dump_names.items VALUES (1), (2);
+        CREATE VIEW dump_names.item_list AS SELECT dump_names.items.* FROM dump_names.items WHERE {condition};
         ALTER TABLE dump_names.items ADD COLUMN note text;
     """
     try:
         run_tool(environment, *PSQL, input_text=schema_script)
-        assert "CREATE VIEW dump_names.item_list" in run_tool(environment, "pg_dump", "--schema=dump_names")
+        dump = run_tool(environment, "pg_dump", "--schema=dump_names", "--clean")
+        run_tool(environment, *PSQL, input_text=dump)
+        assert run_tool(environment, *PSQL, "-c", "TABLE dump_names.item_list") == "2\n"
     finally:
         run_tool(environment, *PSQL, "-c", "SET client_min_messages = error",
                  "-c", "DROP SCHEMA IF EXISTS dump_names CASCADE")

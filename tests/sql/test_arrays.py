@@ -3,6 +3,7 @@
 import itertools
 import struct
 
+import psycopg
 import pytest
 
 from sql.generator import MODIFIED_TYPES, TYPES, VALUES, format_array, quote_literal
@@ -59,3 +60,30 @@ def test_check_keeps_the_time_zone_of_its_definition(comparison):
     )
     comparison.compare_statement("INSERT INTO sample VALUES ('2024-01-01')")
     comparison.assert_no_difference(4)
+
+
+@pytest.mark.parametrize("copy_format", ["text", "binary"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT array_agg(n) FROM generate_series(1, 300000) n",
+        "SELECT ARRAY[convert_to(repeat('a', 9000000), 'UTF8')]",
+    ],
+)
+def test_copy_accepts_every_stored_array(shared_cluster, query, copy_format):
+    with shared_cluster.connect() as connection, connection.transaction(force_rollback=True):
+        connection.execute(f"CREATE TABLE large_arrays (content) AS {query}")
+        with connection.cursor().copy(f"COPY large_arrays TO STDOUT (FORMAT {copy_format})") as copy:
+            data = b"".join(copy)
+        with connection.cursor().copy(f"COPY large_arrays FROM STDIN (FORMAT {copy_format})") as copy:
+            copy.write(data)
+        counts = connection.execute("SELECT count(*), count(DISTINCT content) FROM large_arrays").fetchone()
+        assert counts == (2, 1)
+
+
+def test_jsonb_concatenation_keeps_the_depth_limit(shared_cluster):
+    query = """SELECT (repeat('{{"a":', {0}) || '1' || repeat('}}', {0}))::jsonb || '[1]' IS NULL"""
+    with shared_cluster.connect() as connection:
+        connection.execute(query.format(499))
+        with pytest.raises(psycopg.errors.StatementTooComplex):
+            connection.execute(query.format(500))

@@ -79,3 +79,24 @@ def test_notices_of_a_statement_are_limited(connection, write):
     with pytest.raises(psycopg.errors.ProgramLimitExceeded):
         connection.execute("SELECT log_documents()")
     assert connection.execute("SELECT amount FROM t").fetchall() == [(0,)]
+
+
+def test_errors_of_nested_handlers_count_as_memory(connection):
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="a function call with its variables"):
+        connection.execute(
+            """CREATE FUNCTION retry_call(depth int) RETURNS int LANGUAGE plpgsql AS $$BEGIN
+                RAISE EXCEPTION 'failed' USING DETAIL = repeat('b', 16000000);
+            EXCEPTION WHEN raise_exception THEN
+                RETURN CASE depth WHEN 0 THEN 0 ELSE retry_call(depth - 1) END;
+            END$$;
+            SELECT retry_call(20)"""
+        )
+
+
+def test_values_of_suspended_cursors_count_as_memory(connection):
+    values = ", ".join(f"octet_length(repeat('a', 16000000 - n - {index}))" for index in range(14))
+    connection.execute("BEGIN; CREATE TABLE cursor_rows AS SELECT generate_series(1, 3) AS n; COMMIT; BEGIN")
+    with pytest.raises(psycopg.errors.OutOfMemory):
+        for index in range(7):
+            connection.execute(f"DECLARE c{index} CURSOR FOR SELECT {values} FROM cursor_rows; FETCH c{index}")
+    connection.execute("ROLLBACK; DROP TABLE cursor_rows")

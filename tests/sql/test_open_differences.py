@@ -4,13 +4,6 @@ import psycopg
 import pytest
 
 CASES = {
-    "$user does not find a schema that is created after SET ROLE": [
-        "CREATE ROLE difference_owner SUPERUSER",
-        "SET ROLE difference_owner",
-        "CREATE SCHEMA difference_owner",
-        'SET search_path = "$user", differences',
-        "SELECT current_schema()::text",
-    ],
     "PL/pgSQL accepts a duplicate declaration": ["DO $$ DECLARE a int; a int; BEGIN END $$"],
     "CREATE TABLE AS refuses the NULL of an outer join for a NOT NULL domain": [
         "CREATE DOMAIN required AS int NOT NULL",
@@ -32,12 +25,11 @@ CASES = {
         "ROLLBACK TO before_setval",
         "SELECT nextval('ids')",
     ],
-    "CREATE TABLE AS loses the domains of the row that a function returns": [
+    "CREATE TABLE AS loses the domain of a field of an untyped record": [
         "CREATE DOMAIN positive AS int CHECK (VALUE > 0)",
-        "CREATE TABLE limits (amount positive)",
-        "CREATE FUNCTION list_limits() RETURNS SETOF limits LANGUAGE sql AS 'SELECT * FROM limits'",
-        "CREATE TABLE new_limits AS SELECT * FROM list_limits()",
-        "INSERT INTO new_limits VALUES (-5)",
+        "DO $$ DECLARE item record; BEGIN SELECT 1::positive AS amount INTO item; "
+        "CREATE TABLE limits AS SELECT item.amount; END $$",
+        "INSERT INTO limits VALUES (-5)",
     ],
     "a FOR loop that is left early takes sequence values for all rows": [
         "CREATE SEQUENCE ids",
@@ -45,14 +37,30 @@ CASES = {
         "FOR id IN SELECT nextval('ids') FROM generate_series(1, 1000) LOOP EXIT; END LOOP; END $$",
         "SELECT currval('ids') < 1000",
     ],
-    "TRUNCATE accepts a table with an open cursor": [
-        "CREATE TABLE payments (id int)",
-        "DECLARE pending CURSOR FOR SELECT id FROM payments",
-        "TRUNCATE payments",
-    ],
-    "a cursor without a table does not stream": [
-        "DECLARE numbers CURSOR FOR SELECT n, repeat('x', 1000) FROM generate_series(1, 100000) n",
+    "a cursor with a session function and without a table does not stream": [
+        "DECLARE numbers CURSOR FOR SELECT pg_is_in_recovery(), repeat('x', 1000) FROM generate_series(1, 70000)",
         "FETCH 1 FROM numbers",
+    ],
+    "a regclass variable does not convert to oid": [
+        "CREATE TABLE payments (id int)",
+        "DO $$ DECLARE target regclass := 'payments'; BEGIN PERFORM target::oid; END $$",
+    ],
+    "ORDER BY with LIMIT evaluates a view for a later row": [
+        "CREATE TABLE rates (id int PRIMARY KEY)",
+        "INSERT INTO rates VALUES (1), (2), (3)",
+        "CREATE VIEW inverse_rates AS SELECT id, 1 / (3 - id) AS inverse FROM rates",
+        "SELECT * FROM inverse_rates ORDER BY id LIMIT 1",
+    ],
+    "a SET NULL action does not cancel the statement trigger that MERGE has queued": [
+        "CREATE TABLE nodes (id int PRIMARY KEY, parent_id int REFERENCES nodes ON DELETE SET NULL, weight int)",
+        "INSERT INTO nodes VALUES (1, NULL, 0), (2, 1, 0), (3, NULL, 0)",
+        "CREATE TABLE calls (name text)",
+        "CREATE FUNCTION log_call() RETURNS trigger LANGUAGE plpgsql "
+        "AS 'BEGIN INSERT INTO calls VALUES (TG_NAME); RETURN NULL; END'",
+        "CREATE TRIGGER weights AFTER UPDATE OF weight ON nodes EXECUTE FUNCTION log_call()",
+        "MERGE INTO nodes USING (VALUES (1), (3)) v (id) ON nodes.id = v.id "
+        "WHEN MATCHED AND v.id = 1 THEN DELETE WHEN MATCHED THEN UPDATE SET weight = 1",
+        "SELECT * FROM calls",
     ],
 }
 
@@ -98,15 +106,12 @@ def test_refused_insert_takes_no_sequence_value(shared_cluster):
         raise DifferenceFound(f"next_id={next_id}")
 
 
-@pytest.mark.xfail(strict=True, raises=DifferenceFound, reason="setval is recorded when its statement ends")
-def test_failed_statement_keeps_its_setval(comparison):
-    comparison.run_setup(
-        "BEGIN", "CREATE SCHEMA differences", "CREATE SEQUENCE differences.ids", "SAVEPOINT before_setval"
-    )
-    statement = "SELECT setval('differences.ids', 100), 1 / n FROM generate_series(0, 0) n"
-    assert comparison.compare_statement(statement).sqlstate == "22012"
-    comparison.run_setup("ROLLBACK TO before_setval")
-    assert not comparison.differences
-    comparison.run_setup("SELECT nextval('differences.ids')", "ROLLBACK")
-    if comparison.differences:
-        raise DifferenceFound(comparison.differences)
+@pytest.mark.xfail(strict=True, raises=DifferenceFound, reason="the session looks for the schema only once")
+def test_user_schema_of_another_session_is_found(shared_cluster):
+    with shared_cluster.connect() as connection, shared_cluster.connect() as administrator:
+        connection.execute("CREATE ROLE late_owner SUPERUSER; SET ROLE late_owner")
+        administrator.execute("CREATE SCHEMA late_owner")
+        schema = connection.execute("SELECT current_schema()").fetchone()[0]
+        administrator.execute("DROP SCHEMA late_owner; DROP ROLE late_owner")
+    if schema != "late_owner":
+        raise DifferenceFound(f"current_schema={schema}")

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from harness import wait_until
 from sql.comparison import UNSUPPORTED, read_statements, run_simple_query
 
 SCRIPT_NAMES = sorted(path.name for path in (Path(__file__).parent / "scripts").glob("*.sql"))
@@ -46,6 +47,17 @@ def test_old_snapshot_does_not_restart_a_sequence(shared_cluster, change):
             values += [reader.execute("SELECT nextval('numbers')").fetchone()[0] for _ in range(12)]
         migration.execute("DROP SEQUENCE IF EXISTS numbers")
     assert values == list(range(1, 14))
+
+
+def test_end_of_a_connection_keeps_its_setval(shared_cluster):
+    with shared_cluster.connect() as reader:
+        reader.execute("DROP SEQUENCE IF EXISTS numbers; CREATE SEQUENCE numbers")
+        migration = shared_cluster.connect()
+        migration.execute("BEGIN; SELECT setval('numbers', 1000)")
+        migration.close()
+        wait_until(lambda: reader.execute("SELECT last_value FROM numbers").fetchone() == (1000,), "the setval")
+        assert reader.execute("SELECT nextval('numbers')").fetchone() == (1001,)
+        reader.execute("DROP SEQUENCE numbers")
 
 
 @pytest.mark.parametrize("partitioning", ["", "PARTITION BY RANGE (id)"], ids=["plain", "partitioned"])

@@ -29,6 +29,8 @@ class ClientConnection final : InputSource, SessionClient, RegisteredSession {
     if (!session_) return;
     server_.session_registry.remove_session(session_->get_context().process_id);
     record_transaction_end(session_->get_context(), session_->get_coordinator().transaction);
+    if (session_->get_coordinator().transaction.state.block != TransactionBlock::kIdle)
+      session_->get_context().sequences.abandon_transaction();
   }
 
   void serve_client(SessionEnvironment& environment) {

@@ -236,7 +236,7 @@ void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_la
   if (has_row_description(*request.plan)) append_row_description(request.plan->columns, {}, context_.output);
   SnapshotExecution execution(context_, transaction_, std::move(request));
   if (statement.kind != StatementKind::kCopyFrom) {
-    execution.fetch_rows(0);
+    run_with_cursor_check(statement, [&] { execution.fetch_rows(0); });
   } else if (is_committed_next) {
     coordinator_.defer_statement(execution.receive_copy_data());
   } else {
@@ -513,7 +513,9 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
   std::unique_ptr<SnapshotExecution> execution = std::move(portal.suspended_execution);
   portal.has_failed = true;  // It stays set if the execution throws.
   if (statement->kind == StatementKind::kCopyFrom) execution->copy_rows_from_client();
-  portal.is_finished = statement->kind == StatementKind::kCopyFrom || execution->fetch_rows(row_limit);
+  run_with_cursor_check(*statement, [&] {
+    portal.is_finished = statement->kind == StatementKind::kCopyFrom || execution->fetch_rows(row_limit);
+  });
   portal.has_failed = false;
   coordinator_.record_unsent_fetch(portal, execution->find_unsent_result(), is_started);
   if (!portal.is_finished) portal.suspended_execution = std::move(execution);
@@ -577,7 +579,7 @@ bool Session::may_change_portal_rows(const sql::Statement& statement) {
   coordinator_.portals.visit_entries([&](const Portal& portal) {
     has_unstarted_select |= portal.is_unstarted_select(coordinator_.get_deferral_id());
   });
-  return has_unstarted_select;
+  return has_unstarted_select || !list_cursor_tables(statement).empty();
 }
 
 void Session::start_bound_portals() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "query/program/backend_messages.h"
 #include "query/session/errors.h"
 #include "query/session/recent_statements.h"
@@ -116,6 +118,11 @@ class Session {
       const sql::Statement& declaration, std::span<const sql::TypeId> parameter_types);
   void declare_cursor(const sql::Statement& statement, const Portal* portal);
   void hold_cursor(Portal& cursor);
+  // The tables of the open cursors, if `statement` may drop or truncate a table.
+  [[nodiscard]] std::set<std::string> list_cursor_tables(const sql::Statement& statement);
+  // Calls `execute`, which runs `statement` on the snapshot. Throws 55006 if that has dropped or truncated a
+  // table of an open cursor.
+  void run_with_cursor_check(const sql::Statement& statement, absl::FunctionRef<void()> execute);
   void fetch_from_cursor(const sql::Statement& statement, const Portal* portal);
   // Returns the number of rows, which is below `row_count` only at the end of the cursor. Without `formats`
   // it sends none.

@@ -4,7 +4,9 @@
 #include "query/session/errors.h"
 #include "query/session/session.h"
 #include "query/session/session_commands.h"
+#include "query/sql/catalog/catalog.h"
 #include "query/sql/functions/coercion.h"
+#include "query/sql/planner/plan_body.h"
 #include "query/sql/types/numeric.h"
 
 namespace redoguard {
@@ -180,6 +182,34 @@ void Session::hold_cursor(Portal& cursor) {
     held.memory.set_size(held.messages.size() + row.size());
     held.messages.append(row);
   });
+}
+
+std::set<std::string> Session::list_cursor_tables(const sql::Statement& statement) {
+  std::set<std::string> names;
+  if (statement.kind != sql::StatementKind::kTruncate && statement.kind != sql::StatementKind::kDropTable)
+    return names;
+  coordinator_.portals.visit_entries([&names](const Portal& portal) {
+    if (!portal.is_cursor || portal.has_failed) return;
+    for (const sql::PlanTable& used : portal.prepared->plan->body->tables) names.insert(used.table->name);
+  });
+  return names;
+}
+
+void Session::run_with_cursor_check(const sql::Statement& statement, absl::FunctionRef<void()> execute) {
+  const auto find_tree = [this](const std::string& name) {
+    TreeStore store(transaction_.snapshot.get_run());
+    const std::optional<sql::TableRecord> record = sql::find_table_record(store, name);
+    return record ? record->tree : TreeId();
+  };
+  std::vector<std::pair<std::string, TreeId>> trees;
+  for (const std::string& name : list_cursor_tables(statement)) trees.emplace_back(name, find_tree(name));
+  execute();
+  for (const auto& [name, tree] : trees) {
+    if (find_tree(name) == tree) continue;
+    sql::throw_error(sqlstate::kObjectInUse,
+                     R"(cannot {} "{}" because it is being used by active queries in this session)",
+                     statement.kind == sql::StatementKind::kTruncate ? "TRUNCATE" : "DROP TABLE", name);
+  }
 }
 
 void Session::send_cursor_output() {

@@ -64,7 +64,7 @@ void SessionSequences::record_restart(const sql::SequenceRestart& restart) {
   if (last_id_ == restart.previous_id) last_id_ = restart.id;
 }
 
-void SessionSequences::skip_rolled_back_values(uint64_t savepoint_number) {
+std::vector<sql::SequenceRestart> SessionSequences::take_rolled_back_restarts(uint64_t savepoint_number) {
   // Consecutive restarts of one sequence have the effect of the last on the numbering before the first.
   std::map<uint64_t, sql::SequenceRestart> restarts;  // By `previous_id`.
   for (; !restarts_.empty() && restarts_.back().savepoint_number >= savepoint_number; restarts_.pop_back()) {
@@ -80,19 +80,41 @@ void SessionSequences::skip_rolled_back_values(uint64_t savepoint_number) {
     if (last_id_ == restart.id) last_id_ = restart.previous_id;
     restarts.emplace(restart.previous_id, restart);
   }
-  for (const auto& entry : restarts) {
-    if (const auto error = capture_statement_error([&] { skip_values(entry.second, savepoint_number != 0); }))
+  std::vector<sql::SequenceRestart> result;
+  result.reserve(restarts.size());
+  for (auto& entry : restarts) result.push_back(std::move(entry.second));
+  return result;
+}
+
+void SessionSequences::skip_rolled_back_values(uint64_t savepoint_number) {
+  for (const sql::SequenceRestart& restart : take_rolled_back_restarts(savepoint_number)) {
+    if (const auto error = capture_statement_error([&] { skip_values(restart, savepoint_number != 0); }))
       context_.append_warning(error->code,
                               fmt::format("the rollback may have undone setval: {}", error->what()));
   }
 }
 
+void SessionSequences::abandon_transaction() {
+  if (restarts_.empty() || !context_.refresh_access()) return;
+  for (const sql::SequenceRestart& restart : take_rolled_back_restarts(0)) {
+    context_.environment.engine.submit_commit(
+        build_skip_request(restart, false),
+        [allocator = context_.environment.sequence_allocator,
+         id = restart.previous_id](const CommitResult& /*result*/) { allocator->discard_values(id); });
+  }
+}
+
+CommitRequest SessionSequences::build_skip_request(const sql::SequenceRestart& restart,
+                                                   bool may_be_uncommitted) const {
+  return build_sequence_request({.sequence = restart.previous_sequence,
+                                 .may_be_uncommitted = may_be_uncommitted,
+                                 .branch = context_.branch,
+                                 .skipped_value = restart.value,
+                                 .is_skipped_value_used = restart.is_used});
+}
+
 void SessionSequences::skip_values(const sql::SequenceRestart& restart, bool may_be_uncommitted) {
-  const CommitRequest request = build_sequence_request({.sequence = restart.previous_sequence,
-                                                        .may_be_uncommitted = may_be_uncommitted,
-                                                        .branch = context_.branch,
-                                                        .skipped_value = restart.value,
-                                                        .is_skipped_value_used = restart.is_used});
+  const CommitRequest request = build_skip_request(restart, may_be_uncommitted);
   const auto result = context_.await_cancellable<CommitResult>(
       [&](auto callback) { context_.environment.engine.submit_commit(request, std::move(callback)); });
   context_.environment.sequence_allocator->discard_values(restart.previous_id);

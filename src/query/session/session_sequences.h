@@ -38,6 +38,9 @@ class SessionSequences final : public SequenceLender {
   // Follows a rollback to the savepoint with that number, or with 0 of the transaction. No rollback undoes
   // setval in PostgreSQL, so this skips the values up to each one that was set since. A failure is a warning.
   void skip_rolled_back_values(uint64_t savepoint_number);
+  // Like skip_rolled_back_values(0) for a session that ends inside a transaction. It neither waits nor
+  // throws.
+  void abandon_transaction();
   // For DISCARD.
   void forget_current_values();
 
@@ -58,6 +61,10 @@ class SessionSequences final : public SequenceLender {
     uint64_t savepoint_number = 0;  // Of the last savepoint before it.
   };
 
+  // Removes the restarts since that savepoint. The result has one for each numbering that survives.
+  [[nodiscard]] std::vector<sql::SequenceRestart> take_rolled_back_restarts(uint64_t savepoint_number);
+  [[nodiscard]] CommitRequest build_skip_request(const sql::SequenceRestart& restart,
+                                                 bool may_be_uncommitted) const;
   void skip_values(const sql::SequenceRestart& restart, bool may_be_uncommitted);
   std::optional<TakenValue> take_returned_value(uint64_t sequence_id, ByteSpan sequence);
   TakenValue allocate_value(uint64_t sequence_id, ByteSpan sequence);

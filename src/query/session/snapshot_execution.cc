@@ -162,7 +162,10 @@ void SnapshotExecution::start_execution() {
   const bool locks_rows = request_.statement->locks_rows;
   if (row_limit_ != 0 && (locks_rows || plan_.calls_stored_function) && !request_.statement->is_write)
     locked_rows_ = std::make_unique<LockedRowTracker>(transaction_.start_write_set(locks_rows));
-  if (row_limit_ != 0 && plan_.reads_table && !transaction_.state.has_write) {
+  // Without a table, only a compound plan can have many rows, and only a session function can read a page.
+  const bool can_suspend =
+      plan_.reads_table ? !transaction_.state.has_write : !plan_.is_simple && !plan_.uses_session_functions;
+  if (row_limit_ != 0 && can_suspend) {
     if (!stack_charge_.set_size(Coroutine::kStackSize)) {
       sql::throw_error(
           sqlstate::kOutOfMemory,
@@ -280,8 +283,9 @@ void SnapshotExecution::write_row(std::span<const sql::Value> values) {
     const uint64_t max_size = context_.environment.settings.max_buffered_result_size;
     if (buffered_rows_.size() <= max_size) return buffer_memory_.set_size(buffered_rows_.size());
     sql::throw_error(
-        sqlstate::kProgramLimitExceeded,
-        "a result that is fetched in parts after a write in the same transaction exceeds {} bytes", max_size);
+        sqlstate::kProgramLimitExceeded, "a result that is fetched in parts {} exceeds {} bytes",
+        plan_.reads_table ? "after a write in the same transaction" : "and calls a session function",
+        max_size);
   }
   const size_t row_offset = context_.output.size();
   SessionMemory::Reservation row_memory(context_.memory);
@@ -289,7 +293,9 @@ void SnapshotExecution::write_row(std::span<const sql::Value> values) {
                     [&](size_t row_size) { row_memory.set_size(row_size); });
   finish_row(row_offset);
   row_memory.set_size(0);
-  if (is_fetch_complete()) generator_->pause_body();
+  if (!is_fetch_complete()) return;
+  suspended_memory_.set_size(executor_->get_arena_size());
+  generator_->pause_body();
 }
 
 bool SnapshotExecution::fetch_buffered_rows() {

@@ -130,6 +130,7 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions, sql::Sequen
   std::unique_ptr<LockedRowTracker> locked_rows_;  // For a query in parts, with locks or functions.
   SnapshotPageAccess* original_pages_ = nullptr;   // For `locked_rows_`, while `generator_` runs.
   SessionMemory::Reservation locked_rows_memory_{context_.memory};
+  SessionMemory::Reservation suspended_memory_{context_.memory};  // The computed values of `generator_`.
   std::unique_ptr<Generator> generator_;
 };
 

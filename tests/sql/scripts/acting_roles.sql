@@ -81,6 +81,14 @@ CREATE TABLE accounts (id int)
 SELECT count(*), current_schema()::text, 'accounts'::regclass::oid = 'clerk.accounts'::regclass::oid FROM accounts
 RESET ROLE
 SELECT count(*), current_schema()::text FROM accounts
+BEGIN
+CREATE ROLE ledger_owner SUPERUSER
+SET ROLE ledger_owner
+CREATE SCHEMA AUTHORIZATION ledger_owner
+CREATE TABLE accounts (id int)
+SELECT current_schema()::text, 'accounts'::regclass::oid = 'ledger_owner.accounts'::regclass::oid
+ROLLBACK
+SELECT current_schema()::text
 SET search_path = script
 DROP OWNED BY keeper, clerk CASCADE
 DROP ROLE keeper, clerk

@@ -62,3 +62,42 @@ FETCH held
 unsupported: DECLARE scrolling SCROLL CURSOR WITH HOLD FOR SELECT 1
 unsupported: FETCH PRIOR held
 unsupported: LOCK TABLE items
+-- A cursor without a table computes only the rows that are fetched, also after a write.
+CREATE TABLE receipts (id int)
+CREATE TABLE drafts (id int)
+BEGIN
+DECLARE numbers CURSOR FOR SELECT n, repeat('x', 1000), 1 / (200000 - n) FROM generate_series(1, 200000) n
+FETCH 2 FROM numbers
+INSERT INTO receipts VALUES (1), (2)
+DECLARE steps CURSOR FOR WITH RECURSIVE step AS (SELECT 1 AS n UNION ALL SELECT n + 1 FROM step) SELECT n FROM step
+FETCH 2 FROM steps
+SELECT id FROM receipts FOR UPDATE
+SAVEPOINT attempt
+MOVE 100000 IN numbers
+ROLLBACK TO attempt
+FETCH 1 FROM numbers
+FETCH 1 FROM steps
+COMMIT
+-- The table of an open cursor can be neither truncated nor dropped.
+BEGIN
+DECLARE pending CURSOR FOR SELECT id FROM receipts
+SAVEPOINT attempt
+TRUNCATE drafts, receipts
+ROLLBACK TO attempt
+FETCH ALL FROM pending
+DROP TABLE receipts
+ROLLBACK TO attempt
+TRUNCATE drafts
+DROP TABLE drafts
+CLOSE pending
+TRUNCATE receipts
+INSERT INTO receipts VALUES (3)
+COMMIT
+BEGIN; DECLARE pending CURSOR FOR SELECT id FROM receipts
+TRUNCATE receipts; COMMIT
+ROLLBACK
+SELECT id FROM receipts
+BEGIN; DECLARE pending CURSOR WITH HOLD FOR SELECT id FROM receipts; COMMIT
+TRUNCATE receipts
+FETCH ALL FROM pending
+CLOSE pending

@@ -47,3 +47,19 @@ CREATE FUNCTION copy_amount() RETURNS positive LANGUAGE plpgsql AS 'DECLARE amou
 SELECT copy_amount()
 CREATE FUNCTION omit_code(OUT code required) LANGUAGE plpgsql AS 'BEGIN END'
 SELECT omit_code()
+-- The row of a function and a variable keep their domains in CREATE TABLE AS. No column is an array of a domain.
+CREATE FUNCTION list_all_limits() RETURNS SETOF limits LANGUAGE sql AS 'SELECT * FROM limits'
+CREATE VIEW listed_limits AS SELECT * FROM list_all_limits()
+CREATE TABLE function_rows AS SELECT * FROM list_all_limits() WITH ORDINALITY
+CREATE TABLE view_rows AS SELECT * FROM listed_limits
+INSERT INTO function_rows VALUES (2, -5, 1)
+INSERT INTO view_rows VALUES (2, 5, NULL)
+DO $$ DECLARE a positive := 1; b limits.amount%TYPE := 2; c a%TYPE := 3; d limits%ROWTYPE; e numeric := 4; BEGIN SELECT * INTO d FROM limits LIMIT 1; CREATE TABLE variable_rows AS SELECT a AS a1, b AS b1, c AS c1, d.amount AS d1, d.id AS d2, e AS e1; END $$
+CREATE FUNCTION store_amount(given positive) RETURNS int LANGUAGE plpgsql AS 'BEGIN CREATE TABLE parameter_rows AS SELECT given AS a, $1 AS b; RETURN 1; END'
+SELECT store_amount(5)
+SELECT table_name::text, column_name::text, domain_name::text FROM information_schema.columns WHERE table_schema = 'script' AND table_name IN ('function_rows', 'view_rows', 'variable_rows', 'parameter_rows')
+unsupported: CREATE TABLE amount_lists AS SELECT ARRAY[amount, 1::positive] FROM limits
+unsupported: CREATE TABLE amount_lists AS SELECT * FROM (SELECT array_agg(amount) FROM limits) lists
+unsupported: CREATE TABLE amount_lists AS SELECT ARRAY(SELECT amount FROM limits)
+CREATE TABLE amount_lists AS SELECT array_agg(amount)::numeric[] AS a, array_agg(id) AS b, ARRAY[min(amount), 1] AS c FROM limits
+SELECT * FROM amount_lists

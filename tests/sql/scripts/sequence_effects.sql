@@ -65,3 +65,27 @@ SELECT copied_id FROM tickets
 RESET ROLE; ALTER SEQUENCE numbers RESTART 2000; ALTER SEQUENCE numbers RESTART 3000; SET LOCAL ROLE sequence_clerk
 unsupported: SELECT lastval()
 ROLLBACK
+-- A statement that fails keeps its earlier calls of setval.
+CREATE SEQUENCE receipts
+SELECT setval('receipts', 100), 1 / n FROM generate_series(0, 0) n
+SELECT currval('receipts')
+SELECT nextval('receipts')
+SELECT setval('receipts', 200 + n, false), 1 / (n - 3) FROM generate_series(1, 5) n
+SELECT nextval('receipts')
+SELECT 1 / n, setval('receipts', 900) FROM generate_series(0, 0) n
+SELECT setval('receipts', 900), 1 / 0
+SELECT nextval('receipts')
+BEGIN
+SELECT setval('receipts', 1000), 1 / n FROM generate_series(0, 0) n
+ROLLBACK
+SELECT nextval('receipts')
+BEGIN
+SAVEPOINT attempt
+SELECT setval('receipts', 2000), 1 / n FROM generate_series(0, 0) n
+ROLLBACK TO attempt
+INSERT INTO tickets (id) VALUES (nextval('receipts')) RETURNING id
+COMMIT
+SELECT nextval('receipts')
+BEGIN; SAVEPOINT attempt; SELECT setval('receipts', 3000), 1 / n FROM generate_series(0, 0) n
+ROLLBACK TO attempt; SELECT nextval('receipts'); COMMIT
+SELECT nextval('receipts')

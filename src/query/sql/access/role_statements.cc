@@ -12,7 +12,6 @@ namespace redoguard::sql {
 namespace {
 
 constexpr std::string_view kInvalidGrantOperation = "0LP01";
-constexpr std::string_view kObjectInUse = "55006";
 
 using RoleOptions = std::map<std::string_view, const Node*>;  // nullptr for PASSWORD NULL.
 
@@ -263,7 +262,7 @@ void drop_roles(SchemaStatement& statement, const PgQuery__DropRoleStmt& node) {
                              fmt::format(R"(role "{}" does not exist)", item->role_spec->rolename));
       continue;
     }
-    if (role->id == rights.id) throw_error(kObjectInUse, "current user cannot be dropped");
+    if (role->id == rights.id) throw_error(sqlstate::kObjectInUse, "current user cannot be dropped");
     require_role_management(rights, *role, "drop");
     if (is_predefined_role(role->id)) {
       throw_error(sqlstate::kDependentObjectsStillExist,

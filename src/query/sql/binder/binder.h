@@ -20,6 +20,10 @@ struct NamedExpression {
 // The domain of a construct that returns one of two values. One without a name stands for a value that may
 // have any domain, such as a field of a record.
 [[nodiscard]] DomainName merge_domains(const DomainName& first, const DomainName& second);
+// Stands for an array of a domain, which no column can have as its type.
+[[nodiscard]] inline QualifiedName make_domain_array_name() { return {"", "[]"}; }
+// That name if `element` is a known domain.
+[[nodiscard]] DomainName find_array_domain(const DomainName& element);
 
 // OLD or NEW of a trigger, or a record variable.
 struct WholeRow {

@@ -31,6 +31,15 @@ std::vector<const Node*> list_result_operands(const Node& node) {
   return operands;
 }
 
+// The operands of which `node` builds an array.
+std::vector<const Node*> list_array_elements(const Node& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR)
+    return {node.a_array_expr->elements, node.a_array_expr->elements + node.a_array_expr->n_elements};
+  if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && derive_column_name(node) == "array_agg")
+    return {node.func_call->args, node.func_call->args + node.func_call->n_args};
+  return {};
+}
+
 }  // namespace
 
 DomainName merge_domains(const DomainName& first, const DomainName& second) {
@@ -39,14 +48,19 @@ DomainName merge_domains(const DomainName& first, const DomainName& second) {
   return second->name.empty() ? second : std::nullopt;
 }
 
+DomainName find_array_domain(const DomainName& element) {
+  return element && !element->name.empty() ? DomainName(make_domain_array_name()) : std::nullopt;
+}
+
 DomainName Binder::find_domain(const Node& node) const {
   if (node_domains_.empty()) return std::nullopt;
   if (const auto found = node_domains_.find(&node); found != node_domains_.end()) return found->second;
-  const std::vector<const Node*> operands = list_result_operands(node);
+  const std::vector<const Node*> elements = list_array_elements(node);
+  const std::vector<const Node*> operands = elements.empty() ? list_result_operands(node) : elements;
   DomainName domain = operands.empty() ? std::nullopt : find_domain(*operands[0]);
   for (size_t index = 1; domain && index < operands.size(); ++index)
     domain = merge_domains(domain, find_domain(*operands[index]));
-  return domain;
+  return elements.empty() ? domain : find_array_domain(domain);
 }
 
 }  // namespace redoguard::sql

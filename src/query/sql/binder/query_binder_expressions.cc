@@ -163,8 +163,10 @@ Expression QueryBinder::make_subquery(Subquery subquery, Type type, std::vector<
 Expression QueryBinder::bind_subquery(const Node& link) {
   const PgQuery__SubLink& node = *link.sub_link;
   const auto record_domain = [&](const Expression& result) {
-    if (node.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK) return;
-    if (const DomainName& domain = subqueries[result.integer].query.domains[0])
+    const bool is_array = node.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ARRAY_SUBLINK;
+    if (!is_array && node.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK) return;
+    const DomainName& column_domain = subqueries[result.integer].query.domains[0];
+    if (const DomainName domain = is_array ? find_array_domain(column_domain) : column_domain)
       node_domains_[&link] = *domain;
   };
   const bool can_be_repeated =

@@ -32,6 +32,9 @@ class ViewResolver final : public ObjectResolver {
     return objects_.find_object(kind, reference == view_.references.end() ? name : reference->object.name);
   }
   std::vector<std::string> list_current_schemas() override { return objects_.list_current_schemas(); }
+  std::vector<DomainName> list_column_domains(const QualifiedName& table) override {
+    return objects_.list_column_domains(table);
+  }
   std::optional<QualifiedName> find_owned_sequence(const QualifiedName& table,
                                                    std::string_view column) override {
     return objects_.find_owned_sequence(table, column);
@@ -173,7 +176,7 @@ Expression QueryBinder::bind_routine_parameter(size_t index, const Node* node) {
     throw_unsupported(fmt::format("using the whole record or the missing field {}", parameter.name));
   Expression value = coercer_.make_parameter(static_cast<int32_t>(index + 1));
   value.type = parameter.type;
-  if (node != nullptr && parameter.may_have_domain) node_domains_[node] = {};
+  if (node != nullptr && parameter.domain) node_domains_[node] = *parameter.domain;
   return value;
 }
 
@@ -362,6 +365,11 @@ bool QueryBinder::bind_stored_source(const PgQuery__RangeFunction& node, Source&
     domains.push_back(find_result_domain(record, domains.size()));
     names.push_back(result.name);
     types.push_back(result.get_type());
+  }
+  for (const ObjectName& dependency : record.dependencies) {
+    if (dependency.kind != ObjectKind::kTable || !returns_row_of(record, dependency)) continue;
+    const std::vector<DomainName> column_domains = coercer_.objects->list_column_domains(dependency.name);
+    std::copy_n(column_domains.begin(), std::min(column_domains.size(), domains.size()), domains.begin());
   }
   if (names.empty()) {
     names.emplace_back();

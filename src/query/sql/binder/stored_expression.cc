@@ -38,6 +38,7 @@ class UsedObjectResolver final : public ObjectResolver {
     if (!is_stored_) throw_unsupported("current_schema in a table definition");
     return {"public"};  // Only releases with this single schema accepted the function there.
   }
+  std::vector<DomainName> list_column_domains(const QualifiedName& /*table*/) override { return {}; }
   std::optional<QualifiedName> find_owned_sequence(const QualifiedName& /*table*/,
                                                    std::string_view /*column*/) override {
     throw_unsupported("pg_get_serial_sequence in a table definition");

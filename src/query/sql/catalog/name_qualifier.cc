@@ -65,22 +65,66 @@ void remove_table_keywords(int32_t location, NameReplacer& replacer) {
     replacer.replace_name(*keyword_location, "SELECT * FROM");
 }
 
-// Returns the alias of a subquery that replaces `relation`. An alias has no schema, so it also replaces the
-// column references that name one, unless others depend on the name of `relation` alone.
-std::string assign_alias(const ParseTree& tree, const QualifiedName& relation, NameReplacer& replacer) {
-  std::vector<const PgQuery__ColumnRef*> qualified_references;
-  bool has_short_reference = false;
+// The item of FROM that has `name` among `item` and the operands of its joins, or nullptr.
+const Node* find_named_item(const Node& item, std::string_view name) {
+  const PgQuery__Alias* alias = nullptr;
+  if (item.node_case == PG_QUERY__NODE__NODE_RANGE_VAR) {
+    alias = item.range_var->alias;
+    if (alias == nullptr && item.range_var->relname == name) return &item;
+  } else if (item.node_case == PG_QUERY__NODE__NODE_RANGE_SUBSELECT) {
+    alias = item.range_subselect->alias;
+  } else if (item.node_case == PG_QUERY__NODE__NODE_RANGE_FUNCTION) {
+    alias = item.range_function->alias;
+  } else if (item.node_case == PG_QUERY__NODE__NODE_JOIN_EXPR) {
+    const Node* left = find_named_item(*item.join_expr->larg, name);
+    if (const Node* found = left != nullptr ? left : find_named_item(*item.join_expr->rarg, name))
+      return found;
+    alias = item.join_expr->alias;
+  }
+  return alias != nullptr && alias->aliasname == name ? &item : nullptr;
+}
+
+using ReferencedItems = std::map<const PgQuery__ColumnRef*, const Node*>;
+
+// Assigns the item of FROM with `name` in `select` to the references `name.column` that can see it. A later
+// call for an inner query replaces that.
+void assign_referenced_items(const PgQuery__SelectStmt& select, std::string_view name,
+                             ReferencedItems& items) {
+  for (const PgQuery__SelectStmt* operand : {select.larg, select.rarg}) {
+    if (operand != nullptr) assign_referenced_items(*operand, name, items);
+  }
+  const Node* item = nullptr;
+  for (const Node* candidate : NodeList(select.from_clause, select.n_from_clause))
+    item = item != nullptr ? item : find_named_item(*candidate, name);
+  if (item == nullptr) return;
+  visit_nodes(select.base, [&](const Node& node) {
+    if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF && node.column_ref->n_fields == 2 &&
+        get_string(*node.column_ref->fields[0]) == name)
+      items[node.column_ref] = item;
+  });
+}
+
+// Returns the alias of a subquery that replaces `item`, which names `relation`. An alias has no schema, so if
+// a column reference names one, the alias is unique and replaces the qualifiers of all references.
+std::string assign_alias(const ParseTree& tree, const Node& item, const QualifiedName& relation,
+                         NameReplacer& replacer) {
+  std::vector<const PgQuery__ColumnRef*> references;
+  ReferencedItems referenced_items;
   visit_nodes(tree.get_root().base, [&](const Node& node) {
+    if (node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT)
+      assign_referenced_items(*node.select_stmt, relation.name, referenced_items);
     if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF) return;
     const NodeList fields(node.column_ref->fields, node.column_ref->n_fields);
-    has_short_reference |= fields.size() == 2 && get_string(*fields[0]) == relation.name;
     if (fields.size() == 3 && get_qualified_name(fields.first(2)) == relation)
-      qualified_references.push_back(node.column_ref);
+      references.push_back(node.column_ref);
   });
-  if (qualified_references.empty() || has_short_reference) return format_identifier(relation.name);
+  if (references.empty()) return format_identifier(relation.name);
+  for (const auto& [reference, referenced_item] : referenced_items) {
+    if (referenced_item == &item) references.push_back(reference);
+  }
   std::string alias = format_identifier(relation.schema + '.' + relation.name);
-  for (const PgQuery__ColumnRef* reference : qualified_references) {
-    const Node& column = *reference->fields[2];
+  for (const PgQuery__ColumnRef* reference : references) {
+    const Node& column = *reference->fields[reference->n_fields - 1];
     const bool is_star = column.node_case == PG_QUERY__NODE__NODE_A_STAR;
     replacer.replace_name(reference->location,
                           alias + '.' + (is_star ? "*" : format_identifier(get_string(column))));
@@ -288,9 +332,9 @@ std::string qualify_view_query(const ViewRecord& view, const SearchPath& path,
       columns.resize(reference->column_count);
       remove_table_keywords(relation.location, replacer);
       std::ranges::transform(columns, columns.begin(), format_identifier);
-      text =
-          fmt::format("(SELECT {} FROM {}) {}", fmt::join(columns, ", "), text,
-                      relation.alias == nullptr ? assign_alias(tree, reference->object.name, replacer) : "");
+      text = fmt::format(
+          "(SELECT {} FROM {}) {}", fmt::join(columns, ", "), text,
+          relation.alias == nullptr ? assign_alias(tree, node, reference->object.name, replacer) : "");
     }
     replacer.replace_name(relation.location, std::move(text));
   });

@@ -86,6 +86,18 @@ std::optional<QualifiedName> CatalogResolver::find_owned_sequence(const Qualifie
   return QualifiedName{definition.schema, names.front()};
 }
 
+std::vector<DomainName> CatalogResolver::list_column_domains(const QualifiedName& table) {
+  std::vector<DomainName> domains;
+  const std::optional<Bytes> row = read_row_(table.get_key());
+  if (!row) return domains;
+  for (const TableRecord record = decode_table_record(*row);
+       const ColumnDefinition& column : record.definition.columns) {
+    const bool has_domain = column.user_type && column.user_type->name.kind == ObjectKind::kDomain;
+    domains.push_back(has_domain ? DomainName(column.user_type->name.name) : std::nullopt);
+  }
+  return domains;
+}
+
 std::optional<ObjectName> CatalogResolver::find_relation(const QualifiedName& name) const {
   for (const QualifiedName& candidate : path_.list_candidates(name)) {
     const std::string key = candidate.get_key();

@@ -21,6 +21,7 @@ class CatalogResolver final : public ObjectResolver {
 
   [[nodiscard]] std::optional<CatalogObject> find_object(ObjectKind kind, const QualifiedName& name) override;
   [[nodiscard]] std::vector<std::string> list_current_schemas() override;
+  [[nodiscard]] std::vector<DomainName> list_column_domains(const QualifiedName& table) override;
   [[nodiscard]] std::optional<QualifiedName> find_owned_sequence(const QualifiedName& table,
                                                                  std::string_view column) override;
 

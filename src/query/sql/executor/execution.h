@@ -30,6 +30,8 @@ struct RowFrame {
 };
 
 struct ExecutionBuffers {
+  [[nodiscard]] size_t get_arena_size() const;
+
   TreeStore store;
   LargeValueStore large_values;
   Arena statement_arena;
@@ -114,8 +116,6 @@ class Execution : public WorkMeter {
   void record_unique_key(const Table& table, const TreeId& tree, ByteSpan key, UniqueKeyAccess access) const {
     if (context.lock_observer != nullptr) context.lock_observer->record_unique_key(table, tree, key, access);
   }
-  // Of the computed values that it holds.
-  [[nodiscard]] size_t get_arena_size() const;
   [[nodiscard]] bool reads_csv() const { return plan.kind == StatementKind::kCopyFrom && body.copy.is_csv; }
 
   const Plan& plan;

@@ -84,10 +84,19 @@ uint64_t execute_with_sequence_assignments(Execution& execution, RowSink& sink) 
   std::vector<SequenceAssignment> assignments;
   execution.context.sequence_assignments = &assignments;
   const absl::Cleanup reset_context = [&execution] { execution.context.sequence_assignments = nullptr; };
-  const uint64_t row_count = execution.plan.is_simple ? execute_operation(execution, {}, sink)
-                                                      : execute_compound_statement(execution, {}, sink);
+  uint64_t row_count = 0;
+  std::optional<SqlError> failure;
+  try {
+    row_count = execution.plan.is_simple ? execute_operation(execution, {}, sink)
+                                         : execute_compound_statement(execution, {}, sink);
+  } catch (SqlError& error) {
+    if (!error.is_data_dependent()) throw;
+    failure = std::move(error);
+  }
+  // After a failure the writes are discarded, but the session learns the values that its rollback must skip.
   for (const SequenceAssignment& assignment : assignments)
     assign_sequence(execution.buffers.store, assignment, execution.context);
+  if (failure) throw std::move(*failure);
   return row_count;
 }
 
@@ -243,11 +252,13 @@ void Execution::load_row(const Table& table, ByteSpan key, ByteSpan value) const
   decode_row_value(table, value, buffers.row_arena, buffers.large_values, buffers.row.data());
 }
 
-size_t Execution::get_arena_size() const {
-  size_t size = buffers.statement_arena.get_total_size() + buffers.row_arena.get_total_size();
-  for (const std::unique_ptr<RowFrame>& row_frame : buffers.frames) size += row_frame->arena.get_total_size();
+size_t ExecutionBuffers::get_arena_size() const {
+  size_t size = statement_arena.get_total_size() + row_arena.get_total_size();
+  for (const std::unique_ptr<RowFrame>& frame : frames) size += frame->arena.get_total_size();
   return size;
 }
+
+size_t Executor::get_arena_size() const { return buffers_->get_arena_size(); }
 
 ValueLoader& Execution::get_table_loader(size_t table_index) const { return query->get_loader(table_index); }
 

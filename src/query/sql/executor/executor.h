@@ -66,6 +66,9 @@ class Executor {
   // With `can_defer`, it keeps the violated keys that ExecutionContext::constraint_modes defers.
   void run_deferred_checks(const RunContext& run, ExecutionContext& context, bool can_defer);
 
+  // The memory of the values that the running statement has computed.
+  [[nodiscard]] size_t get_arena_size() const;
+
   // Like execute_plan, for a statement of a routine that `caller` has called, and that runs as `role_id`.
   uint64_t execute_nested_plan(const Execution& caller, RoleId role_id, const Plan& plan,
                                std::span<const Value> parameters, const RunContext& run,

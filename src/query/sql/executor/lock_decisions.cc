@@ -14,11 +14,17 @@ uint64_t hash_lock_request(const Table& table, ByteSpan key, LockStrength streng
   return std::hash<ByteSpan>()(get_object_bytes(parts));
 }
 
+// No other request that is recorded waits.
+uint64_t hash_visited_row(const Table& table, ByteSpan key) {
+  return hash_lock_request(table, key, {}, LockWaitPolicy::kWait);
+}
+
 }  // namespace
 
 size_t LockDecisions::start_clause() {
   has_clause_ = recorded_.empty();
-  return recorded_.empty() || repeats_full_scan() ? SIZE_MAX : recorded_.size() / sizeof(uint64_t);
+  return recorded_.empty() || has_recorded_flag(kRequiresFullScan) ? SIZE_MAX
+                                                                   : recorded_.size() / sizeof(uint64_t);
 }
 
 bool LockDecisions::try_lock_row(RowLockObserver* observer, const Table& table, ByteSpan key,
@@ -35,20 +41,38 @@ bool LockDecisions::try_lock_row(RowLockObserver* observer, const Table& table, 
   return is_locked;
 }
 
+bool LockDecisions::visit_row(const Table& table, ByteSpan key) {
+  const uint64_t hash = hash_visited_row(table, key);
+  if (!recorded_.empty()) return is_recorded(hash);
+  // A join or a loop can visit a row many times.
+  if (hashes_.size() == hashes_.capacity()) {
+    remove_duplicate_hashes();
+    hashes_.reserve(2 * hashes_.size());
+  }
+  hashes_.push_back(hash);
+  flags_ |= kHasVisitedRows;
+  return true;
+}
+
 bool LockDecisions::is_row_skipped(RowLockObserver* observer, const Table& table, ByteSpan key,
                                    LockStrength strength) const {
   if (recorded_.empty()) return observer != nullptr && observer->is_row_unavailable(table, key, strength);
-  return !repeats_full_scan() &&
-         !is_recorded(hash_lock_request(table, key, strength, LockWaitPolicy::kSkipLocked));
+  return !has_recorded_flag(kRequiresFullScan) &&
+         !is_recorded(hash_lock_request(table, key, strength, LockWaitPolicy::kSkipLocked)) &&
+         !(has_recorded_flag(kHasVisitedRows) && is_recorded(hash_visited_row(table, key)));
+}
+
+void LockDecisions::remove_duplicate_hashes() {
+  std::ranges::sort(hashes_);
+  hashes_.erase(std::ranges::unique(hashes_).begin(), hashes_.end());
 }
 
 Bytes LockDecisions::encode_hashes() {
-  std::vector<uint64_t> hashes = std::exchange(hashes_, {});
-  std::ranges::sort(hashes);
-  hashes.erase(std::ranges::unique(hashes).begin(), hashes.end());
+  remove_duplicate_hashes();
+  const std::vector<uint64_t> hashes = std::exchange(hashes_, {});
   Bytes encoded;
   for (const uint64_t hash : hashes) encoded.append(get_object_bytes(hash));
-  encoded.push_back(requires_full_scan_ ? '\1' : '\0');
+  encoded.push_back(static_cast<char>(flags_));
   return encoded;
 }
 

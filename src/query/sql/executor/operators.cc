@@ -93,12 +93,16 @@ bool produce_rows(const OperatorRun& run, const SortNode& sort) {
   return true;
 }
 
+StoredRowKey get_locked_row(const Execution& execution, const RowLock& lock, Value key) {
+  return lock.table->partition_key ? split_partition_row_key(execution, key.get_bytes())
+                                   : StoredRowKey{*lock.table, 0, key.get_bytes()};
+}
+
 // Returns false if SKIP LOCKED skips the current row.
 bool lock_current_row(const Execution& execution, const RowLock& lock) {
   const Value key = execution.buffers.row[lock.row_key_register];
   if (key.is_null()) return true;
-  const StoredRowKey row = lock.table->partition_key ? split_partition_row_key(execution, key.get_bytes())
-                                                     : StoredRowKey{*lock.table, 0, key.get_bytes()};
+  const StoredRowKey row = get_locked_row(execution, lock, key);
   const ExecutionContext& context = execution.context;
   if (lock.wait_policy == LockWaitPolicy::kWait || context.lock_decisions == nullptr) {
     execution.record_requested_lock(row.table, row.key, lock.strength);
@@ -119,26 +123,23 @@ bool produce_rows(const OperatorRun& run, const LockNode& locking) {
   for (const RowLock& lock : locking.locks) {
     if (lock.wait_policy == LockWaitPolicy::kWait || decisions == nullptr) continue;
     const size_t max_row_count = decisions->start_clause();
-    if (lock.wait_policy == LockWaitPolicy::kSkipLocked && locking.has_distinct_rows &&
-        !locking.has_volatile_filter)
+    if (lock.wait_policy == LockWaitPolicy::kSkipLocked && locking.can_stop_early)
       remaining_count = max_row_count;
   }
   if (remaining_count == 0) return true;
   bool needs_more_rows = true;
-  bool is_last_row_skipped = false;
   bool is_running_input = true;
-  // A repetition must also reach an error or a side effect of a row that this run has not locked.
+  // A repetition must also reach an error of a row that this run has not locked.
   const absl::Cleanup record_scan_extent = [&] {
-    if (decisions != nullptr && (is_running_input || (is_last_row_skipped && locking.is_volatile)))
-      decisions->require_full_scan();
+    if (decisions != nullptr && is_running_input) decisions->require_full_scan();
   };
   run.run_input(0, [&] {
     is_running_input = false;
-    is_last_row_skipped = !std::ranges::all_of(
+    const bool is_skipped = !std::ranges::all_of(
         locking.locks, [&](const RowLock& lock) { return lock_current_row(run.execution, lock); });
-    if (!is_last_row_skipped) needs_more_rows = run.consume_row();
+    if (!is_skipped) needs_more_rows = run.consume_row();
     is_running_input = true;
-    return is_last_row_skipped || (needs_more_rows && --remaining_count > 0);
+    return is_skipped || (needs_more_rows && --remaining_count > 0);
   });
   is_running_input = false;
   return needs_more_rows;
@@ -182,9 +183,27 @@ template <typename Operation>
   return produce_rows(run, operation);
 }
 
-bool dispatch_operator(const OperatorRun& run) {
+bool dispatch_operation(const OperatorRun& run) {
   return std::visit([&run](const auto& operation) { return run_operation(run, operation); },
                     run.node.operation);
+}
+
+// For a node with PlanNode::visited_rows.
+[[gnu::noinline]] bool produce_visited_rows(const OperatorRun& run, const RowLock& lock) {
+  Execution& execution = run.execution;
+  return dispatch_operation({execution, run.node, [&] {
+                               const Value key = execution.buffers.row[lock.row_key_register];
+                               if (key.is_null()) return run.consume_row();
+                               const StoredRowKey row = get_locked_row(execution, lock, key);
+                               return !execution.context.lock_decisions->visit_row(row.table, row.key) ||
+                                      run.consume_row();
+                             }});
+}
+
+bool dispatch_operator(const OperatorRun& run) {
+  return run.node.visited_rows && run.execution.context.lock_decisions != nullptr
+             ? produce_visited_rows(run, *run.node.visited_rows)
+             : dispatch_operation(run);
 }
 
 }  // namespace

@@ -148,8 +148,9 @@ class RowScanner {
   [[nodiscard]] bool is_skipped_by_lock(ByteSpan key) const {
     const ExecutionContext& context = execution_.context;
     return source_.skip_locked_strength && context.lock_decisions != nullptr &&
-           context.lock_decisions->is_row_skipped(context.lock_observer, table_, key,
-                                                  *source_.skip_locked_strength);
+           context.lock_decisions->is_row_skipped(
+               source_.omits_unavailable_rows ? context.lock_observer : nullptr, table_, key,
+               *source_.skip_locked_strength);
   }
 
   // Returns false if an overflow page is missing.
@@ -201,7 +202,9 @@ class RowScanner {
         if (source_.index != nullptr) report_index_mismatch(buffers_.store.get_run(), *source_.index);
         return true;
       }
-      if (!visit_loaded_row(row.key)) return false;
+      // A range scan of an index has already asked.
+      if (!(source_.has_unique_keys && is_skipped_by_lock(row.key)) && !visit_loaded_row(row.key))
+        return false;
       prefetcher.finish_row();
       return true;
     });
@@ -261,7 +264,7 @@ class RowScanner {
 
   void visit_key(ByteSpan key) {
     execution_.start_row();
-    if (load_row(key)) visit_loaded_row(key);
+    if (load_row(key) && !is_skipped_by_lock(key)) visit_loaded_row(key);
   }
 
   // Returns false if no row has `key`.
@@ -279,6 +282,9 @@ class RowScanner {
     // The evaluation of a key may have made the first change.
     const HiddenChanges* hidden = find_hidden_changes(execution_, table_);
     if (hidden != nullptr && !hidden->restore_row(execution_, source_, key)) return true;
+    if (LockDecisions* decisions = execution_.context.lock_decisions;
+        source_.records_visited_rows && decisions != nullptr && !decisions->visit_row(table_, key))
+      return true;
     return !execution_.satisfies_condition(source_.filter) || visit_row_(key);
   }
 

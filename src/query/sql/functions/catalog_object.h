@@ -54,6 +54,9 @@ class ObjectResolver {
   // The sequence that a column owns.
   [[nodiscard]] virtual std::optional<QualifiedName> find_owned_sequence(const QualifiedName& table,
                                                                          std::string_view column) = 0;
+  // For each column of `table`, its domain, if any.
+  [[nodiscard]] virtual std::vector<std::optional<QualifiedName>> list_column_domains(
+      const QualifiedName& table) = 0;
 };
 
 struct TimestampLiteral {

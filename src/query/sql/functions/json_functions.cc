@@ -146,8 +146,13 @@ Value call_jsonb_concatenation(const Call& call) {
                          get_json_kind(call.get_bytes(1)) == JsonKind::kObject;
   JsonMembers members = list_members_or_value(call.get_bytes(0), is_object);
   std::ranges::move(list_members_or_value(call.get_bytes(1), is_object), std::back_inserter(members));
-  return call.arena.copy_bytes(
-      make_jsonb_container(is_object ? JsonKind::kObject : JsonKind::kArray, std::move(members)));
+  const Bytes result =
+      make_jsonb_container(is_object ? JsonKind::kObject : JsonKind::kArray, std::move(members));
+  // An object that has become an element may be too deep.
+  if (!is_object &&
+      std::max(get_json_kind(call.get_bytes(0)), get_json_kind(call.get_bytes(1))) == JsonKind::kObject)
+    validate_json(result);
+  return call.arena.copy_bytes(result);
 }
 
 Value call_jsonb_deletion(const Call& call) {

@@ -37,7 +37,6 @@ Statement classify_alter_table(const PgQuery__AlterTableStmt& node) {
 Statement classify_schema_statement(const Node& node) {
   if (std::optional<Statement> statement = classify_access_statement(node)) return std::move(*statement);
   constexpr auto kObjectCommands = std::to_array<std::pair<PgQuery__Node__NodeCase, const char*>>({
-      {PG_QUERY__NODE__NODE_CREATE_SCHEMA_STMT, "CREATE SCHEMA"},
       {PG_QUERY__NODE__NODE_CREATE_EXTENSION_STMT, "CREATE EXTENSION"},
       {PG_QUERY__NODE__NODE_CREATE_SEQ_STMT, "CREATE SEQUENCE"},
       {PG_QUERY__NODE__NODE_ALTER_SEQ_STMT, "ALTER SEQUENCE"},
@@ -77,6 +76,12 @@ Statement classify_schema_statement(const Node& node) {
           node.drop_stmt->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX ? StatementKind::kDropIndex
                                                                              : StatementKind::kDropTable,
           make_command_tag("DROP", node.drop_stmt->remove_type), node.drop_stmt->concurrent != 0);
+    case PG_QUERY__NODE__NODE_CREATE_SCHEMA_STMT: {
+      const PgQuery__CreateSchemaStmt& creation = *node.create_schema_stmt;
+      Statement statement = make_schema_statement(StatementKind::kChangeObject, "CREATE SCHEMA");
+      statement.name = *creation.schemaname != '\0' ? creation.schemaname : creation.authrole->rolename;
+      return statement;
+    }
     case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
       return make_schema_statement(StatementKind::kTruncate, "TRUNCATE TABLE");
     default:

@@ -93,7 +93,8 @@ struct Statement {
   bool is_concurrent = false;      // CONCURRENTLY, which a transaction block refuses.
   bool drops_only_constraints = false;  // kAlterTable.
   // kSet, kShow: the variable in lower case. Also a prepared statement or a cursor. Empty for ALL.
-  // The savepoint kinds: the savepoint. VACUUM and ANALYZE: an unknown option, if any.
+  // The savepoint kinds: the savepoint. VACUUM and ANALYZE: an unknown option, if any. CREATE SCHEMA: the
+  // schema.
   std::string name;
   // kSet: the arguments. Empty for RESET and DEFAULT. VACUUM and ANALYZE: a SELECT of each table and its
   // columns.

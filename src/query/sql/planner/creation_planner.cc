@@ -1,5 +1,7 @@
 // CREATE TABLE AS and SELECT INTO.
 
+#include <algorithm>
+
 #include "query/sql/catalog/definition_editor.h"
 #include "query/sql/planner/planner.h"
 
@@ -13,6 +15,8 @@ void plan_created_table(Planner& planner, const PgQuery__IntoClause& into, const
   if (planner.body.explain_mode != ExplainMode::kNone) throw_unsupported("EXPLAIN of SELECT INTO");
   CreatedTable table{get_relation_name(*into.rel), {}, is_conditional, into.skip_data != 0};
   plan_select(planner, query);
+  if (std::ranges::count(planner.body.result_domains, DomainName(make_domain_array_name())) > 0)
+    throw_unsupported("a column with an array of a domain, without a cast to the array of its base type,");
   Plan& plan = planner.plan;
   table.columns = std::exchange(plan.columns, {});
   if (into.n_col_names > table.columns.size())

@@ -126,9 +126,8 @@ struct DistinctNode {
 
 struct LockNode {
   std::vector<RowLock> locks;
-  bool has_distinct_rows = false;    // Each input row is another row of one table.
-  bool has_volatile_filter = false;  // Any stored function counts, because it may raise a notice.
-  bool is_volatile = false;          // Likewise, for the other expressions of its query.
+  // Each input row is another row of one table, and a row that SKIP LOCKED skips has no effect.
+  bool can_stop_early = false;
 };
 
 struct LimitNode {
@@ -170,6 +169,8 @@ struct PlanNode {
   Operation operation;
   std::vector<PlanNode> inputs;
   std::string relation_name;  // With its alias, for EXPLAIN.
+  // The SKIP LOCKED clause for which its rows pass LockDecisions::visit_row.
+  std::optional<RowLock> visited_rows;
 };
 
 // A query whose rows are in `outputs`.

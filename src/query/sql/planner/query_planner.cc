@@ -25,29 +25,6 @@ RegisterSet list_set_results(std::span<const SetFunction> functions) {
   return registers;
 }
 
-// Whether `expression` may raise an error for only some rows.
-bool may_fail_for_row(const Expression& expression) {
-  if (expression.is_invariant) return false;
-  return expression.kind == ExpressionKind::kCall || expression.kind == ExpressionKind::kNullableCall ||
-         expression.kind == ExpressionKind::kExternal ||
-         std::ranges::any_of(expression.arguments, may_fail_for_row);
-}
-
-// Lets the table scan of `node` omit the rows that `lock` would skip, unless that could hide an error. The
-// caller ensures that the query has no side effects.
-void push_down_skip_locked(const RowLock& lock, PlanNode& node) {
-  if (lock.wait_policy != LockWaitPolicy::kSkipLocked || lock.table->partition_key) return;
-  const auto* projection = std::get_if<ProjectNode>(&node.operation);
-  if (projection != nullptr && std::ranges::any_of(projection->values, may_fail_for_row)) return;
-  if (projection != nullptr || std::holds_alternative<SortNode>(node.operation))
-    return push_down_skip_locked(lock, node.inputs.front());
-  auto* scan = std::get_if<TableScanNode>(&node.operation);
-  if (scan != nullptr && scan->row_key_register == lock.row_key_register &&
-      !(scan->source.filter &&
-        (has_side_effects(*scan->source.filter) || may_fail_for_row(*scan->source.filter))))
-    scan->source.skip_locked_strength = lock.strength;
-}
-
 // The part of the select list that is evaluated after ORDER BY and DISTINCT ON.
 struct LateProjection {
   std::vector<SetFunction> set_functions;
@@ -79,8 +56,8 @@ class ClausePlanner {
     };
     const bool has_volatile_filter =
         query_.filter && (has_side_effects(*query_.filter) || may_raise_notice(*query_.filter));
-    const bool is_volatile = query_.is_volatile || std::ranges::any_of(query_.targets, may_raise_notice);
-    LateProjection late = postpone_targets(required);
+    const bool projects_after_locks = can_project_after_locks();
+    LateProjection late = postpone_targets(required, projects_after_locks);
     early_registers.insert(late.inputs.begin(), late.inputs.end());
     PlanNode node = plan_projection(std::move(early_registers));
     const bool is_distinct = !query_.distinct_keys.empty();
@@ -88,15 +65,18 @@ class ClausePlanner {
     if (!query_.sort_keys.empty() && !is_ordered_)
       node = add_sort(std::move(node), required, late.set_functions.empty());
     if (is_distinct && query_.is_distinct_on) node = add_distinct(std::move(node), required);
-    if (!late.targets.empty())
-      node = add_projection(std::move(node), std::move(late.set_functions), std::move(late.targets));
-    if (has_distinct_rows && query_.locks.size() == 1 && !query_.is_volatile)
-      push_down_skip_locked(query_.locks.front(), node);
+    const auto add_late_projection = [&] {
+      if (!late.targets.empty())
+        node = add_projection(std::move(node), std::move(late.set_functions), std::move(late.targets));
+    };
+    if (!projects_after_locks) add_late_projection();
     if (!query_.locks.empty()) {
+      const bool has_effect = mark_skipped_rows(planner_, query_, has_distinct_rows, node);
       node = planner_.make_node(
-          LockNode{std::move(query_.locks), has_distinct_rows, has_volatile_filter, is_volatile},
+          LockNode{std::move(query_.locks), has_distinct_rows && !has_volatile_filter && !has_effect},
           std::move(node));
     }
+    if (projects_after_locks) add_late_projection();
     if (query_.offset.kind == ExpressionKind::kNull && query_.limit.kind == ExpressionKind::kNull)
       return node;
     LimitNode limit{std::move(query_.offset), std::move(query_.limit)};
@@ -151,12 +131,27 @@ class ClausePlanner {
     }
   }
 
+  [[nodiscard]] bool skips_locked_rows() const {
+    return std::ranges::count(query_.locks, LockWaitPolicy::kSkipLocked, &RowLock::wait_policy) > 0;
+  }
+
+  // Random and sequence values for the rows that SKIP LOCKED skips would shift those of the returned rows,
+  // once another worker has deleted them. Nobody can miss these calls, unlike those of a stored function.
+  [[nodiscard]] bool can_project_after_locks() const {
+    const auto is_external = [](const Expression& target) {
+      return contains_kind(target, ExpressionKind::kExternal);
+    };
+    return skips_locked_rows() && query_.set_functions.empty() &&
+           std::ranges::any_of(query_.targets, has_side_effects) &&
+           std::ranges::none_of(query_.targets, is_external);
+  }
+
   // As in PostgreSQL, a target that no key needs follows the sort if it has side effects or yields a set, or
   // if it is expensive and LIMIT may skip it. Changes `required` to the registers that the sort must then
   // keep.
-  LateProjection postpone_targets(RegisterSet& required) {
+  LateProjection postpone_targets(RegisterSet& required, bool projects_after_locks) {
     LateProjection late;
-    if (query_.sort_keys.empty()) return late;
+    if (query_.sort_keys.empty() && !projects_after_locks) return late;
     const RegisterSet key_outputs = list_key_outputs();
     RegisterSet set_results = list_set_results(query_.set_functions);
     if (std::ranges::any_of(key_outputs, [&](size_t index) {
@@ -283,9 +278,7 @@ class ClausePlanner {
     for (size_t index = 0; query_.includes_ties && index < query_.sort_keys.size(); ++index)
       add_registers(query_.sort_keys[index].value, required);
     SortNode sort{query_.sort_keys, select_registers(required, query_.registers)};
-    const bool skips_rows =
-        std::ranges::count(query_.locks, LockWaitPolicy::kSkipLocked, &RowLock::wait_policy) > 0;
-    if (keeps_row_count && !query_.is_distinct_on && !query_.includes_ties && !skips_rows &&
+    if (keeps_row_count && !query_.is_distinct_on && !query_.includes_ties && !skips_locked_rows() &&
         query_.offset.is_invariant && query_.limit.is_invariant) {
       sort.offset = query_.offset;
       sort.limit = query_.limit;

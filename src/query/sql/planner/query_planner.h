@@ -61,6 +61,11 @@ struct PartialIndexUse {
 [[nodiscard]] JoinPlan plan_table(Planner& planner, const Source& source, std::vector<Expression> conjuncts,
                                   RegisterSet required, RequestedOrder order);
 
+// In skip_locked_planner.cc. `input` has the rows that the locks of `query` get. Returns whether evaluating a
+// row that SKIP LOCKED then skips can have an effect other than an error.
+[[nodiscard]] bool mark_skipped_rows(const Planner& planner, const Query& query, bool has_distinct_rows,
+                                     PlanNode& input);
+
 // In source_planner.cc.
 [[nodiscard]] std::string get_relation_label(const Source& source);
 // Plans one source that is not an inner or left join, and applies `conjuncts`.

@@ -42,8 +42,10 @@ struct RowSource {
   // A range scan decodes only the keys or only the first columns of the values, if nothing else is read.
   bool reads_key = true;
   size_t value_column_count = SIZE_MAX;
-  // Of a SKIP LOCKED clause. A range scan does not load the rows that the clause would skip.
+  // Of a SKIP LOCKED clause. A repetition does not evaluate the rows that the clause would skip.
   std::optional<LockStrength> skip_locked_strength;
+  bool omits_unavailable_rows = false;  // Nor does a range scan of the deciding run load them.
+  bool records_visited_rows = false;  // `filter` has an effect, so rows pass LockDecisions::visit_row first.
   // For a partitioned table: the key conditions and the direction in Table::partition_index.
   std::shared_ptr<RowSource> partition_conditions;
 };

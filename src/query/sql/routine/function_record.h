@@ -75,7 +75,7 @@ struct RoutineBindings {
   struct Parameter {
     std::string name;  // Empty for one that only $n refers to.
     Type type;
-    bool may_have_domain = true;
+    std::optional<QualifiedName> domain = QualifiedName();  // A DomainName.
   };
 
   // A record variable that the statement uses as a whole. The parameter with `first_index` tells whether it

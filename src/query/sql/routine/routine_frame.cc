@@ -15,6 +15,9 @@
 namespace redoguard::sql {
 namespace {
 
+// A smaller value does not make the frame count its memory again.
+constexpr size_t kMinChargedSize = 4 * kKibibyte;
+
 class VisitingSink final : public RowSink {
  public:
   explicit VisitingSink(RoutineFrame::RowVisitor visit_row) : visit_row_(visit_row) {}
@@ -335,7 +338,7 @@ PlanPointer RoutineFrame::get_plan(const RoutineSql& sql, std::span<const Type> 
   for (size_t index = 0; index < parameter_count; ++index) {
     const bool is_named = index < sql.references.size();
     bindings.parameters.push_back({is_named ? sql.references[index].written_name : "", types[index],
-                                   !is_named || may_have_domain(sql.references[index])});
+                                   is_named ? find_variable_domain(sql.references[index]) : QualifiedName()});
   }
   PlanPointer plan = make_plan(sql.text, std::move(bindings), is_result);
   if (!run->control.is_incomplete())
@@ -490,7 +493,7 @@ RoutineFrame::TypeList RoutineFrame::list_target_types(std::span<const VariableR
 void RoutineFrame::assign_row(std::span<const VariableReference> targets, Row row) {
   size_t position = 0;
   bool has_large_value = false;
-  for (const RoutineField& field : row) has_large_value |= field.value.get_size() >= 4 * kKibibyte;
+  for (const RoutineField& field : row) has_large_value |= field.value.get_size() >= kMinChargedSize;
   for (const VariableReference& target : targets) {
     RoutineValue& variable = variables[target.variable_index];
     const RoutineVariable& declaration = routine_.variables[target.variable_index];
@@ -566,6 +569,13 @@ void RoutineFrame::set_variable(size_t index, TypeId type, Value value) {
   copy_into_field(value, variables[index].fields[0]);
 }
 
+void RoutineFrame::add_held_size(size_t size) {
+  held_size_ += size;
+  absl::Cleanup remove_size = [&] { held_size_ -= size; };
+  if (size >= kMinChargedSize) charge_variables();
+  std::move(remove_size).Cancel();
+}
+
 void RoutineFrame::charge_variables() {
   size_t size = 0;
   for (const RoutineValue& variable : variables) {
@@ -576,7 +586,7 @@ void RoutineFrame::charge_variables() {
 }
 
 void RoutineFrame::charge_memory(size_t variable_size) {
-  const size_t size = variable_size + caller_.get_arena_size();
+  const size_t size = variable_size + held_size_ + caller_.buffers.get_arena_size();
   caller_.call_memory_size = size + (caller_.caller != nullptr ? caller_.caller->call_memory_size : 0);
   check_work_memory(caller_.call_memory_size, "a function call with its variables and its callers");
   if (!charge_.set_size(size))

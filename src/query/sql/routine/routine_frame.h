@@ -81,6 +81,10 @@ class RoutineFrame {
     return variables[routine_.get_variable_index(variable)];
   }
 
+  // For memory that the call keeps outside its variables, such as the error that a handler has caught.
+  void add_held_size(size_t size);
+  void remove_held_size(size_t size) { held_size_ -= size; }
+
   [[nodiscard]] bool is_in_atomic_block() const { return atomic_block_ != nullptr; }
   // Undoes the writes of `function` if that throws.
   void run_atomically(absl::FunctionRef<void()> function);
@@ -99,11 +103,13 @@ class RoutineFrame {
   struct DomainCheck {
     size_t variable_index;
     size_t field_index;
-    RoutineSql sql;  // Casts $1 to the domain.
+    RoutineSql sql;        // Casts $1 to the domain.
+    QualifiedName domain;  // Empty for a type such as regclass.
   };
 
   void start_subtransactions(AtomicBlock* block);
-  void add_domain_check(size_t variable_index, size_t field_index, std::string statement);
+  void add_domain_check(size_t variable_index, size_t field_index, std::string statement,
+                        QualifiedName domain);
   // `type_name` is an enum or a domain.
   void add_domain(size_t variable_index, size_t field_index, const QualifiedName& type_name);
   // `plan` selects columns of one table.
@@ -126,7 +132,7 @@ class RoutineFrame {
   [[nodiscard]] PlanPointer get_plan(const RoutineSql& sql, std::span<const Type> types,
                                      size_t parameter_count, std::vector<RoutineBindings::Record> records,
                                      bool is_result = false);
-  [[nodiscard]] bool may_have_domain(const VariableReference& reference);
+  [[nodiscard]] DomainName find_variable_domain(const VariableReference& reference);
   [[nodiscard]] Row fetch_only_row(const PreparedSql& prepared);
   void check_permission(const Plan& plan) const;
   void charge_variables();
@@ -141,6 +147,7 @@ class RoutineFrame {
   const Table* trigger_table_ = nullptr;
   AtomicBlock* atomic_block_ = nullptr;  // The innermost one.
   std::vector<DomainCheck> domain_checks_;
+  size_t held_size_ = 0;
   MemoryCharge charge_{get_work_memory_budget()};
 };
 

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <cstring>
 #include <tuple>
 
 #include "query/sql/executor/query_state.h"
@@ -201,6 +202,13 @@ class RoutineRunner {
     return std::nullopt;
   } catch (SqlError& error) {
     return std::move(error);
+  }
+
+  // Counts the memory of `error`, if any, while the result exists.
+  [[nodiscard]] auto hold_error(const std::optional<SqlError>& error) {
+    const size_t size = error ? std::strlen(error->what()) + error->detail.size() + error->context.size() : 0;
+    frame_.add_held_size(size);
+    return absl::MakeCleanup([this, size] { frame_.remove_held_size(size); });
   }
 
   void declare_variable(const RoutineStep& step) {
@@ -480,6 +488,7 @@ class RoutineRunner {
     // Otherwise the error waits for the fetch that would have computed its row.
     if (error && (!error->is_data_dependent() || caller_.query->nested_write_count != write_count))
       throw std::move(*error);
+    const auto held_error = hold_error(error);
     effects.finish_row();
     std::span<const ByteSpan> remaining_rows = rows.get_rows();
     size_t fetch_count = 0;
@@ -516,6 +525,7 @@ class RoutineRunner {
     const SqlError* outer_error = std::exchange(handled_error_, &*error);
     absl::Cleanup restore_error = [&] { handled_error_ = outer_error; };
     set_error_variables();
+    const auto held_error = hold_error(error);
     jump = run_steps(handler->steps);
     std::move(restore_error).Invoke();
     if (outer_error != nullptr) set_error_variables();

@@ -8,17 +8,20 @@
 
 namespace redoguard::sql {
 
-void RoutineFrame::add_domain_check(size_t variable_index, size_t field_index, std::string statement) {
+void RoutineFrame::add_domain_check(size_t variable_index, size_t field_index, std::string statement,
+                                    QualifiedName domain) {
   // No statement of the routine has such an index.
   const size_t sql_index = (variable_index + 1) << 32 | field_index;
-  domain_checks_.push_back({variable_index, field_index, {std::move(statement), {}, sql_index}});
+  domain_checks_.push_back(
+      {variable_index, field_index, {std::move(statement), {}, sql_index}, std::move(domain)});
 }
 
 void RoutineFrame::add_domain(size_t variable_index, size_t field_index, const QualifiedName& type_name) {
   if (get_element_type(variables[variable_index].fields[field_index].type.id) == TypeId::kEnum) return;
   add_domain_check(variable_index, field_index,
                    fmt::format("SELECT $1::{}.{}", quote_identifier(type_name.schema, true),
-                               quote_identifier(type_name.name, true)));
+                               quote_identifier(type_name.name, true)),
+                   type_name);
 }
 
 void RoutineFrame::add_column_domains(size_t variable_index, const Plan& plan) {
@@ -45,11 +48,12 @@ void RoutineFrame::declare_domains(const RoutineStep& declaration, const Plan& p
     const VariableReference& source = declaration.sql->references.back();
     const RoutineField* field = find_field(source);
     const DomainCheck* check = field != nullptr ? find_domain_check(source.variable_index, *field) : nullptr;
-    if (check != nullptr) add_domain_check(variable_index, 0, check->sql.text);
+    if (check != nullptr) add_domain_check(variable_index, 0, check->sql.text, check->domain);
   } else if (!declaration.text.empty() && plan.columns.size() == 1 &&
              get_element_type(plan.columns[0].type.id) != TypeId::kEnum &&
              variables[variable_index].fields[0].name.empty()) {
-    add_domain_check(variable_index, 0, "SELECT $1::" + declaration.text);
+    add_domain_check(variable_index, 0, "SELECT $1::" + declaration.text,
+                     plan.body->result_domains[0].value_or(QualifiedName()));
   }
   const std::vector<RoutineField>& fields = variables[variable_index].fields;
   if (!declaration.has_default && fields.size() == 1 && fields[0].name.empty()) {
@@ -74,10 +78,11 @@ void RoutineFrame::check_returned_value() {
   check_domain(variable_index, field, field);
 }
 
-bool RoutineFrame::may_have_domain(const VariableReference& reference) {
+DomainName RoutineFrame::find_variable_domain(const VariableReference& reference) {
   const RoutineField* field = find_field(reference);
-  return field == nullptr || !reference.field.empty() ||
-         find_domain_check(reference.variable_index, *field) != nullptr;
+  if (field == nullptr) return QualifiedName();
+  if (const DomainCheck* check = find_domain_check(reference.variable_index, *field)) return check->domain;
+  return reference.field.empty() ? std::nullopt : DomainName(QualifiedName());
 }
 
 void RoutineFrame::check_domain(size_t variable_index, const RoutineField& field, RoutineField& value) {

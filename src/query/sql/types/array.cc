@@ -12,12 +12,8 @@
 namespace redoguard::sql {
 namespace {
 
+// Of make_array. Aggregates can build longer arrays, so input and conversions limit only the size.
 constexpr size_t kMaxElementCount = 250'000;
-
-void check_element_count(size_t element_count) {
-  if (element_count > kMaxElementCount)
-    throw_error(sqlstate::kProgramLimitExceeded, "an array can have at most {} elements", kMaxElementCount);
-}
 
 bool is_null_word(std::string_view text) {
   return absl::EqualsIgnoreCase({text.data(), text.size()}, "NULL");
@@ -27,21 +23,18 @@ class ArraySplitter {
  public:
   explicit ArraySplitter(std::string_view text) : text_(text), rest_(text) {}
 
-  // The elements as text, without quotes and escapes.
-  std::vector<Value> split_elements(Arena& arena) {
+  // Visits the elements as text, without quotes and escapes. nullopt is NULL.
+  void visit_elements(absl::FunctionRef<void(const std::optional<std::string>&)> visit_element) {
     if (skip_symbol('[')) throw_unsupported("an array with explicit bounds");
     require_syntax(skip_symbol('{'));
     if (skip_symbol('{')) throw_multidimensional_array();
-    std::vector<Value> elements;
-    while (!skip_symbol('}')) {
-      require_syntax(elements.empty() || skip_symbol(','));
-      elements.push_back(skip_symbol('"') ? take_quoted_element(arena) : take_unquoted_element(arena));
-      check_element_count(elements.size());
+    for (bool is_first = true; !skip_symbol('}'); is_first = false) {
+      require_syntax(is_first || skip_symbol(','));
+      visit_element(skip_symbol('"') ? take_quoted_element() : take_unquoted_element());
       add_current_cost(WorkMeter::kOperandCost);
     }
     skip_whitespace();
     require_syntax(rest_.empty());
-    return elements;
   }
 
  private:
@@ -65,14 +58,14 @@ class ArraySplitter {
     return take_bytes(rest_, 1)[0];
   }
 
-  Value take_quoted_element(Arena& arena) {
+  std::optional<std::string> take_quoted_element() {
     std::string element;
     for (char character = take_character(); character != '"'; character = take_character())
       element.push_back(character == '\\' ? take_character() : character);
-    return arena.copy_bytes(element);
+    return element;
   }
 
-  Value take_unquoted_element(Arena& arena) {
+  std::optional<std::string> take_unquoted_element() {
     std::string element;
     size_t trimmed_size = 0;
     bool has_escape = false;
@@ -85,7 +78,7 @@ class ArraySplitter {
     }
     require_syntax(trimmed_size > 0);
     element.resize(trimmed_size);
-    return !has_escape && is_null_word(element) ? Value() : arena.copy_bytes(element);
+    return !has_escape && is_null_word(element) ? std::nullopt : std::optional(std::move(element));
   }
 
   std::string_view text_;
@@ -103,27 +96,24 @@ void require_binary_field(bool is_valid, std::string_view name, int64_t value) {
     throw_error(sqlstate::kInvalidBinaryRepresentation, "invalid binary array: {}={}", name, value);
 }
 
-Value make_converted_array(TypeId element_type, std::vector<Value> elements, Arena& arena,
-                           absl::FunctionRef<Value(Value)> convert_element) {
-  size_t total_size = 0;
-  for (Value& element : elements) {
-    if (!element.is_null()) element = convert_element(element);
-    add_current_cost(WorkMeter::kRowCost + element.get_size());
-    total_size += element.get_size();
-    check_value_size(total_size);
-  }
-  return make_array(element_type, elements, arena);
+void append_element(TypeId element_type, Value element, Bytes& array) {
+  append_encoded_value(element_type, element, array);
+  check_value_size(array.size());
+}
+
+// For an element that a conversion has computed.
+void append_converted_element(TypeId element_type, Value element, Bytes& array) {
+  add_current_cost(WorkMeter::kRowCost + element.get_size());
+  append_element(element_type, element, array);
 }
 
 }  // namespace
 
 Value make_array(TypeId element_type, std::span<const Value> elements, Arena& arena) {
-  check_element_count(elements.size());
+  if (elements.size() > kMaxElementCount)
+    throw_error(sqlstate::kProgramLimitExceeded, "an array can have at most {} elements", kMaxElementCount);
   Bytes bytes;
-  for (const Value element : elements) {
-    append_encoded_value(element_type, element, bytes);
-    check_value_size(bytes.size());
-  }
+  for (const Value element : elements) append_element(element_type, element, bytes);
   return arena.copy_bytes(bytes);
 }
 
@@ -136,16 +126,29 @@ std::vector<Value> list_elements(TypeId element_type, Value array) {
 
 Value convert_elements(TypeId element_type, TypeId result_element_type, Value array, Arena& arena,
                        absl::FunctionRef<Value(Value)> convert_element) {
-  return make_converted_array(result_element_type, list_elements(element_type, array), arena,
-                              convert_element);
+  Bytes result;
+  for (ByteSpan bytes = array.get_bytes(); !bytes.empty();) {
+    const Value element = take_encoded_value(element_type, bytes);
+    append_converted_element(result_element_type, element.is_null() ? element : convert_element(element),
+                             result);
+  }
+  return arena.copy_bytes(result);
 }
 
 Value parse_text_array(TypeId element_type, std::string_view text, TimeZone time_zone, Arena& arena,
                        TimeZoneResolver* resolver) {
-  return make_converted_array(
-      element_type, ArraySplitter(text).split_elements(arena), arena, [&](Value element) {
-        return parse_text_value(element_type, element.get_bytes(), time_zone, arena, resolver);
-      });
+  // As in PostgreSQL, a syntax error precedes the error of any element.
+  ArraySplitter(text).visit_elements([](const std::optional<std::string>& /*element*/) {});
+  Bytes result;
+  Arena element_arena;
+  ArraySplitter(text).visit_elements([&](const std::optional<std::string>& element) {
+    append_converted_element(
+        element_type,
+        element ? parse_text_value(element_type, *element, time_zone, element_arena, resolver) : Value(),
+        result);
+    element_arena.release_memory();
+  });
+  return arena.copy_bytes(result);
 }
 
 Value parse_binary_array(TypeId element_type, ByteSpan input, Arena& arena) {
@@ -158,20 +161,22 @@ Value parse_binary_array(TypeId element_type, ByteSpan input, Arena& arena) {
     throw_error(sqlstate::kDatatypeMismatch, "binary data has array element type {} instead of expected {}",
                 oid, get_type_oid(element_type));
   }
-  std::vector<Value> elements;
+  uint32_t element_count = 0;
   if (dimension_count == 1) {
-    const auto element_count = static_cast<uint32_t>(take_int32(input));
+    element_count = static_cast<uint32_t>(take_int32(input));
     take_int32(input);
-    check_element_count(element_count);
-    elements.resize(element_count);
+    check_value_size(element_count);  // Each element takes at least a byte.
   }
-  for (Value& element : elements) {
+  Bytes result;
+  for (; element_count > 0; --element_count) {
     const int32_t size = take_int32(input);
     require_binary_field(size >= -1 && size <= std::ssize(input), "element_size", size);
-    if (size >= 0) element = parse_binary_value(element_type, take_bytes(input, size), arena);
+    append_converted_element(
+        element_type, size >= 0 ? parse_binary_value(element_type, take_bytes(input, size), arena) : Value(),
+        result);
   }
   require_binary_field(input.empty(), "remaining_size", std::ssize(input));
-  return make_array(element_type, elements, arena);
+  return arena.copy_bytes(result);
 }
 
 void append_text_array(TypeId element_type, Value array, TimeZone time_zone, Bytes& output) {
