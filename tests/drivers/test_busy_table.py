@@ -116,7 +116,9 @@ def test_bulk_write_with_a_very_large_result_never_conflicts(start_cluster) -> N
     cluster = start_cluster(instance_count=2)
     with run_transfers(cluster, 5000), cluster.connect() as connection:
         for _ in range(OPEN_BUG_ATTEMPT_COUNT):
-            connection.execute("UPDATE wallets SET balance = balance + 1 RETURNING balance, repeat('x', 15000)")
+            connection.execute(
+                "UPDATE wallets SET balance = balance + 1 RETURNING balance, repeat('x', 15000)"
+            )
 
 
 def commit_write_after_query(client: WireClient, query: str) -> list[tuple[bytes, Any]]:
@@ -144,4 +146,6 @@ def test_write_that_stores_current_scn_in_a_variable_never_conflicts(start_clust
     with run_transfers(cluster, 20_000), WireClient(cluster.connect()) as client:
         client.exchange_messages(make_query("SET statement_timeout = '3s'"))
         for _ in range(OPEN_BUG_ATTEMPT_COUNT):
-            commit_write_after_query(client, "SELECT set_config('application_name', current_scn()::text, true)")
+            commit_write_after_query(
+                client, "SELECT set_config('application_name', current_scn()::text, true)"
+            )

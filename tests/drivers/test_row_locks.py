@@ -8,6 +8,7 @@ from typing import Any
 import psycopg
 import pytest
 
+from drivers.wire import WireClient, make_bind, make_execute, make_message, make_parse, make_query
 from harness import Cluster, PostgresServer
 
 Connection = psycopg.Connection[Any]
@@ -175,21 +176,69 @@ def test_waiter_sees_the_commit_of_a_large_lock_holder(shared_cluster: Cluster) 
         holder.execute("DROP TABLE batch_control")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a COPY has no trial run that finds its locks")
-def test_trigger_of_a_copy_locks_its_rows(shared_cluster: Cluster) -> None:
+LIMIT_SCHEMA = """
+    CREATE TABLE limits AS SELECT 1 AS amount;
+    CREATE TABLE cards (id int PRIMARY KEY);
+    INSERT INTO cards VALUES (1), (2);
+    CREATE TABLE holds (card_id int REFERENCES cards ON DELETE CASCADE, amount int, number serial);
+    INSERT INTO holds VALUES (2);
+    CREATE FUNCTION lock_limit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        SELECT amount INTO NEW.amount FROM limits FOR UPDATE; RETURN coalesce(OLD, NEW);
+    END $$;
+    CREATE TRIGGER lock_limit BEFORE INSERT OR DELETE ON holds FOR EACH ROW EXECUTE FUNCTION lock_limit()"""
+LIMIT_REMOVAL = "DROP TABLE limits, cards, holds; DROP FUNCTION lock_limit"
+
+
+@pytest.mark.parametrize("has_savepoint", [False, True])
+def test_trigger_of_a_copy_locks_its_rows(shared_cluster: Cluster, has_savepoint: bool) -> None:
+    def copy_holds(data: str) -> None:
+        with holder.cursor().copy("COPY holds (card_id) FROM STDIN") as copy:
+            copy.write(data)
+
     with shared_cluster.connect("a.2") as holder, shared_cluster.connect("a.3") as waiter:
-        holder.execute(
-            "CREATE TABLE limits AS SELECT 1 AS id; CREATE TABLE holds (id int);"
-            "CREATE FUNCTION lock_limit() RETURNS trigger LANGUAGE plpgsql AS "
-            "$$ BEGIN PERFORM FROM limits FOR UPDATE; RETURN NEW; END $$;"
-            "CREATE TRIGGER lock_limit BEFORE INSERT ON holds FOR EACH ROW EXECUTE FUNCTION lock_limit()"
-        )
+        holder.execute(LIMIT_SCHEMA)
         with holder.transaction():
-            with holder.cursor().copy("COPY holds FROM STDIN") as copy:
-                copy.write("1\n")
+            holder.execute("INSERT INTO cards VALUES (3); SELECT current_user FROM cards")
+            waiter.execute("UPDATE limits SET amount = 7")
+            if has_savepoint:
+                with pytest.raises(psycopg.errors.ForeignKeyViolation), holder.transaction():
+                    copy_holds("1\n9\n")
+                with holder.transaction(force_rollback=True):
+                    copy_holds("1\n")
+            copy_holds("1\n3\n")
             is_locked = is_blocked(waiter, "SELECT FROM limits FOR UPDATE NOWAIT")
-        holder.execute("DROP TABLE limits, holds; DROP FUNCTION lock_limit")
+            rows = holder.execute("SELECT card_id, amount FROM holds ORDER BY number").fetchall()
+        assert waiter.execute("SELECT card_id, amount FROM holds ORDER BY number").fetchall() == rows
+        holder.execute(LIMIT_REMOVAL)
+    assert is_locked and rows == [(2, None), (1, 7), (3, 7)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plan lacks the triggers of its actions")
+def test_trigger_of_a_referential_action_locks_its_rows(shared_cluster: Cluster) -> None:
+    with shared_cluster.connect("a.2") as holder, shared_cluster.connect("a.3") as waiter:
+        holder.execute(LIMIT_SCHEMA)
+        with holder.transaction(force_rollback=True):
+            holder.execute("DELETE FROM cards WHERE id = 2")
+            is_locked = is_blocked(waiter, "SELECT FROM limits FOR UPDATE NOWAIT")
+        holder.execute(LIMIT_REMOVAL)
     assert is_locked
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the snapshot computes all rows of the portal")
+def test_block_that_reads_the_writes_of_unfetched_rows_commits(shared_cluster: Cluster) -> None:
+    with shared_cluster.connect("a.2") as connection, WireClient(shared_cluster.connect("a.2")) as client:
+        connection.execute(
+            "CREATE TABLE visits (id int); CREATE FUNCTION add_visit(id int) RETURNS int LANGUAGE sql"
+            " AS 'INSERT INTO visits VALUES (id) RETURNING 1'"
+        )
+        client.exchange_messages(make_query("BEGIN; SELECT current_user FROM visits"))
+        messages = make_parse("SELECT add_visit(n) FROM generate_series(1, 3) n")
+        messages += make_bind([], "", "rows", 0)
+        client.exchange_messages(messages + make_execute("rows", 1) + make_message(b"S"))
+        client.exchange_messages(make_query("SELECT count(*) FROM visits"))
+        responses = client.exchange_messages(make_query("COMMIT"))
+        connection.execute("DROP TABLE visits; DROP FUNCTION add_visit")
+    assert responses[0] == (b"C", b"COMMIT\0")
 
 
 def test_outbox_workers_deliver_each_message_once(shared_cluster: Cluster) -> None:

@@ -250,6 +250,24 @@ def test_catalog_shows_the_meaning_of_stored_expressions(output_directory, monke
         connection.execute(f"DROP INDEX first_items; {index}; ALTER TABLE messages ADD {check}")
 
 
+@pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")
+def test_views_of_the_previous_release_keep_the_catalog_readable(output_directory, monkeypatch):
+    definitions = """
+        CREATE TABLE batches (id serial); CREATE SEQUENCE tickets;
+        CREATE VIEW positions AS SELECT last_value FROM batches_id_seq;
+        CREATE VIEW next_ticket AS SELECT nextval('tickets');
+        CREATE VIEW cyclic AS SELECT 1 AS a; CREATE OR REPLACE VIEW cyclic AS SELECT a FROM cyclic"""
+    with connect_after_upgrade(output_directory, monkeypatch, definitions) as connection:
+        for statement in ("DROP TABLE batches", "DROP SEQUENCE tickets"):
+            with pytest.raises(psycopg.errors.DependentObjectsStillExist):
+                connection.execute(statement)
+            connection.execute(statement + " CASCADE")
+        assert connection.execute("SELECT * FROM information_schema.columns").fetchall()
+        assert connection.execute("SELECT viewname, definition > '' FROM pg_views").fetchall() == [
+            ("cyclic", True)
+        ]
+
+
 DUMPED_DEFINITIONS = {
     "function": (
         "CREATE FUNCTION get_value() RETURNS text LANGUAGE sql"
@@ -276,3 +294,40 @@ def test_dumped_definition_keeps_its_meaning(output_directory, monkeypatch, kind
     with connect_after_upgrade(output_directory, monkeypatch, definition) as connection:
         (text,) = connection.execute(catalog_query).fetchone()
         assert connection.execute(query_template.format(text)).fetchall() == [(expected_value,)]
+
+
+@pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_upgrade_corrects_the_values_of_a_merge(output_directory, monkeypatch):
+    merge = """
+        CREATE TABLE accounts AS SELECT 1 AS id, 100::bigint AS balance, 1::bigint AS fee;
+        CREATE TABLE banks (id int PRIMARY KEY); INSERT INTO banks VALUES (500);
+        MERGE INTO accounts USING orders ON true
+        WHEN MATCHED AND EXISTS (SELECT FROM banks WHERE id IN (SELECT value FROM orders))
+        THEN UPDATE SET balance = 110, fee = 7"""
+    with connect_after_upgrade(output_directory, monkeypatch, merge) as connection:
+        assert connection.execute("SELECT balance, fee FROM accounts").fetchall() == [(110, 7)]
+
+
+@pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
+def test_upgrade_corrects_the_index_of_a_copied_partition(output_directory, monkeypatch):
+    monkeypatch.setenv("REDOGUARD_BINARY", str(PREVIOUS_RELEASE))
+    with contextlib.ExitStack() as stack:
+        deployment = Deployment(stack, output_directory, {"a": 1})
+        deployment.execute_statement(
+            "a.1",
+            "CREATE TABLE cards (id int, code char(4), trace uuid DEFAULT gen_random_uuid())"
+            " PARTITION BY RANGE (id);"
+            "CREATE TABLE all_cards PARTITION OF cards DEFAULT;"
+            "CREATE UNIQUE INDEX ON all_cards (id) WHERE code LIKE '%   '",
+        )
+        with open_connection(deployment.get_endpoint("a.1"), deployment.credentials) as connection:
+            with connection.cursor().copy("COPY cards (id, code) FROM STDIN") as copy:
+                copy.write("1\tA\n")
+        monkeypatch.setenv("REDOGUARD_BINARY", str(CURRENT_RELEASE))
+        install_release(deployment, "a", CURRENT_RELEASE)
+        deployment.execute_statement("a.1", "SELECT 1")
+        with open_connection(deployment.get_endpoint("a.1"), deployment.credentials) as connection:
+            with pytest.raises(psycopg.errors.UniqueViolation):
+                connection.execute("INSERT INTO cards VALUES (1, 'A')")

@@ -98,5 +98,6 @@ def test_values_of_suspended_cursors_count_as_memory(connection):
     connection.execute("BEGIN; CREATE TABLE cursor_rows AS SELECT generate_series(1, 3) AS n; COMMIT; BEGIN")
     with pytest.raises(psycopg.errors.OutOfMemory):
         for index in range(7):
-            connection.execute(f"DECLARE c{index} CURSOR FOR SELECT {values} FROM cursor_rows; FETCH c{index}")
+            connection.execute(f"DECLARE c{index} CURSOR FOR SELECT {values} FROM cursor_rows")
+            connection.execute(f"FETCH c{index}")
     connection.execute("ROLLBACK; DROP TABLE cursor_rows")

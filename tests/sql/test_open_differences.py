@@ -31,6 +31,11 @@ CASES = {
         "CREATE TABLE limits AS SELECT item.amount; END $$",
         "INSERT INTO limits VALUES (-5)",
     ],
+    "a cursor WITH HOLD keeps the time zone of its start": [
+        "DECLARE times CURSOR WITH HOLD FOR SELECT timestamptz '2020-01-01 00:00Z'",
+        "SET LOCAL TimeZone = 'Asia/Tokyo'",
+        "FETCH times",
+    ],
     "a FOR loop that is left early takes sequence values for all rows": [
         "CREATE SEQUENCE ids",
         "DO $$ DECLARE id bigint; BEGIN "
@@ -38,7 +43,8 @@ CASES = {
         "SELECT currval('ids') < 1000",
     ],
     "a cursor with a session function and without a table does not stream": [
-        "DECLARE numbers CURSOR FOR SELECT pg_is_in_recovery(), repeat('x', 1000) FROM generate_series(1, 70000)",
+        "DECLARE numbers CURSOR FOR "
+        "SELECT pg_is_in_recovery(), repeat('x', 1000) FROM generate_series(1, 70000)",
         "FETCH 1 FROM numbers",
     ],
     "a regclass variable does not convert to oid": [
@@ -52,7 +58,8 @@ CASES = {
         "SELECT * FROM inverse_rates ORDER BY id LIMIT 1",
     ],
     "a SET NULL action does not cancel the statement trigger that MERGE has queued": [
-        "CREATE TABLE nodes (id int PRIMARY KEY, parent_id int REFERENCES nodes ON DELETE SET NULL, weight int)",
+        "CREATE TABLE nodes "
+        "(id int PRIMARY KEY, parent_id int REFERENCES nodes ON DELETE SET NULL, weight int)",
         "INSERT INTO nodes VALUES (1, NULL, 0), (2, 1, 0), (3, NULL, 0)",
         "CREATE TABLE calls (name text)",
         "CREATE FUNCTION log_call() RETURNS trigger LANGUAGE plpgsql "

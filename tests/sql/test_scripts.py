@@ -55,7 +55,8 @@ def test_end_of_a_connection_keeps_its_setval(shared_cluster):
         migration = shared_cluster.connect()
         migration.execute("BEGIN; SELECT setval('numbers', 1000)")
         migration.close()
-        wait_until(lambda: reader.execute("SELECT last_value FROM numbers").fetchone() == (1000,), "the setval")
+        query = "SELECT last_value FROM numbers"
+        wait_until(lambda: reader.execute(query).fetchone() == (1000,), "the value of setval")
         assert reader.execute("SELECT nextval('numbers')").fetchone() == (1001,)
         reader.execute("DROP SEQUENCE numbers")
 

@@ -1,5 +1,6 @@
 #include "query/session/locked_row_tracker.h"
 
+#include "query/sql/executor/row_write_observer.h"
 #include "query/sql/table/table.h"
 #include "query/tree/page_allocator.h"
 #include "query/tree/tree_store.h"
@@ -30,8 +31,10 @@ void LockedRowTracker::record_volatile_read(const sql::Table& table) {
 void LockedRowTracker::check_volatile_reads() {
   for (const auto& [table_name, result_index] : last_read_indexes_) {
     if (result_index >= checked_row_count_ && writes_->has_table(table_name))
-      refuse_fetch(
-          "fetching from a query whose volatile function reads a table that has changed since its start");
+      refuse_fetch(table_name == sql::kFunctionListName
+                       ? "fetching from a query that calls a stored function, after a change of a function,"
+                       : "fetching from a query whose volatile function reads a table that has changed since "
+                         "its start");
   }
 }
 

@@ -232,7 +232,7 @@ void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_la
     coordinator_.defer_statement(std::move(request));
     return;
   }
-  coordinator_.lock_rows(request);
+  if (statement.kind != StatementKind::kCopyFrom) coordinator_.lock_rows(request);
   if (has_row_description(*request.plan)) append_row_description(request.plan->columns, {}, context_.output);
   SnapshotExecution execution(context_, transaction_, std::move(request));
   if (statement.kind != StatementKind::kCopyFrom) {
@@ -240,7 +240,7 @@ void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_la
   } else if (is_committed_next) {
     coordinator_.defer_statement(execution.receive_copy_data());
   } else {
-    execution.copy_rows_from_client();
+    execution.copy_rows_from_client([this](LoggedStatement& copy) { coordinator_.lock_rows(copy); });
   }
   coordinator_.record_unsent_result(execution);
 }
@@ -512,7 +512,8 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
   if (coordinator_.is_deferring()) return;
   std::unique_ptr<SnapshotExecution> execution = std::move(portal.suspended_execution);
   portal.has_failed = true;  // It stays set if the execution throws.
-  if (statement->kind == StatementKind::kCopyFrom) execution->copy_rows_from_client();
+  if (statement->kind == StatementKind::kCopyFrom)
+    execution->copy_rows_from_client([this](LoggedStatement& copy) { coordinator_.lock_rows(copy); });
   run_with_cursor_check(*statement, [&] {
     portal.is_finished = statement->kind == StatementKind::kCopyFrom || execution->fetch_rows(row_limit);
   });
@@ -522,6 +523,7 @@ void Session::execute_portal(std::string_view name, uint64_t row_limit, bool is_
 }
 
 void Session::prepare_next_fetch(const Portal& portal) {
+  if (!portal.prepared->statement->is_write) portal.suspended_execution->check_fetch_settings();
   coordinator_.confirm_row_locks();
   // A locking query compares its rows with the writes of the transaction.
   const sql::Statement& statement = *portal.prepared->statement;
@@ -567,7 +569,7 @@ void Session::start_portal(Portal& portal, uint64_t row_limit) {
     portal.deferral_id = coordinator_.get_deferral_id();
     coordinator_.defer_statement(std::move(request));
   } else {
-    coordinator_.lock_rows(request);
+    if (prepared.statement->kind != StatementKind::kCopyFrom) coordinator_.lock_rows(request);
     portal.suspended_execution =
         std::make_unique<SnapshotExecution>(context_, transaction_, std::move(request));
   }

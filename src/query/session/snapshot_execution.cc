@@ -9,6 +9,7 @@
 #include "query/session/session_control.h"
 #include "query/sql/executor/copy.h"
 #include "query/sql/executor/row_write_observer.h"
+#include "query/sql/planner/plan_body.h"
 #include "query/sql/table/table.h"
 
 namespace redoguard {
@@ -55,6 +56,16 @@ class WriteObserver final : public sql::RowWriteObserver {
   Transaction& transaction_;
   Bytes key_bytes_;
 };
+
+bool may_depend_on_time_zone(const sql::Plan& plan) {
+  const auto has_zone = [](const auto& column) {
+    return sql::get_element_type(column.type.id) == sql::TypeId::kTimestampTz;
+  };
+  return plan.calls_stored_function || std::ranges::any_of(plan.columns, has_zone) ||
+         std::ranges::any_of(plan.body->tables, [&](const sql::PlanTable& used) {
+           return std::ranges::any_of(used.table->columns, has_zone);
+         });
+}
 
 }  // namespace
 
@@ -139,6 +150,14 @@ bool SnapshotExecution::fetch_rows(uint64_t row_limit) {
 bool SnapshotExecution::fetch_cursor_rows(uint64_t row_limit, std::function<void(ByteSpan)> consume_row) {
   consume_row_ = std::move(consume_row);
   return fetch_rows(row_limit);
+}
+
+void SnapshotExecution::check_fetch_settings() const {
+  const VariableValues& values = context_.variables.get_values();
+  if (plan_.calls_stored_function && values.assumed_role_id != request_.assumed_role_id)
+    sql::throw_unsupported("fetching from a query that calls a stored function, after SET ROLE,");
+  if (values.time_zone.name != request_.time_zone.name && may_depend_on_time_zone(plan_))
+    sql::throw_unsupported("fetching from a query that may use the time zone, after a change of TimeZone,");
 }
 
 void SnapshotExecution::start_result() {
@@ -257,7 +276,8 @@ uint64_t SnapshotExecution::run_executor(ByteSpan parameters, const RunContext& 
   execution_context.lock_observer = observer;
   if (plan_.kind >= sql::StatementKind::kCreateTable) {
     transaction_.visit_write_sets([this](WriteSet& writes) {
-      writes.add_schema_change(plan_.kind, transaction_.last_savepoint_number);
+      writes.add_schema_change(plan_.kind, request_.statement->command_tag,
+                               transaction_.last_savepoint_number);
     });
   }
   const uint64_t row_count = executor_->execute_plan(plan_, parameters, run, execution_context, *this);
@@ -371,7 +391,7 @@ void SnapshotExecution::log_error(const sql::SqlError& error) {
   logged.digest = make_error_digest(logged.digest, error);
 }
 
-void SnapshotExecution::copy_rows_from_client() {
+void SnapshotExecution::copy_rows_from_client(absl::FunctionRef<void(LoggedStatement&)> lock_rows) {
   transaction_.snapshot.pin_snapshot();
   transaction_.snapshot.prepare_undo(transaction_.state.savepoint.get());
   if (transaction_.may_commit_after_error()) {
@@ -381,7 +401,17 @@ void SnapshotExecution::copy_rows_from_client() {
     description.action = StatementAction::kDescribe;
     transaction_.program.add_statement(std::move(description));
   }
-  transfer_copy_data(true);
+  transfer_copy_data(!plan_.may_lock_in_routine);
+  if (plan_.may_lock_in_routine) {
+    LoggedStatement statement = request_;
+    lock_rows(statement);
+    // The locks may have replaced the snapshot.
+    transaction_.snapshot.pin_snapshot();
+    if (!sql::is_plan_valid(plan_, transaction_.snapshot.get_run())) throw make_serialization_failure();
+    transaction_.snapshot.prepare_undo(transaction_.state.savepoint.get());
+    result_row_count_ = execute_plan(transaction_.program.get_parameters(request_.parameters),
+                                     transaction_.snapshot.get_run());
+  }
   finish_copy();
 }
 

@@ -31,10 +31,13 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions, sql::Sequen
   // Appends up to `row_limit` rows (0 is all). Returns true after CommandComplete, false after
   // PortalSuspended.
   bool fetch_rows(uint64_t row_limit);
+  // Throws 0A000 if PostgreSQL would compute the remaining rows with another role or time zone than this
+  // execution has, which its commit could not repeat.
+  void check_fetch_settings() const;
   // Like fetch_rows, but passes each DataRow to `consume_row`, and appends nothing but notices.
   bool fetch_cursor_rows(uint64_t row_limit, std::function<void(ByteSpan)> consume_row);
-  // Runs COPY FROM STDIN.
-  void copy_rows_from_client();
+  // Runs COPY FROM STDIN. If its triggers may lock rows, it first receives all data and calls `lock_rows`.
+  void copy_rows_from_client(absl::FunctionRef<void(LoggedStatement&)> lock_rows);
   // Receives the data of COPY FROM STDIN without running it, and returns the statement for a program.
   [[nodiscard]] LoggedStatement receive_copy_data();
   // Runs such a statement, which is logged at `log_index`, after all.

@@ -212,7 +212,7 @@ void TransactionCoordinator::lock_rows(LoggedStatement& statement) {
   // The commit that follows such a write waits for the locks.
   const sql::StatementKind kind = statement.statement->kind;
   const bool may_lock_in_routine = statement.plan->may_lock_in_routine && statement.statement->is_write &&
-                                   kind < sql::StatementKind::kCopyFrom;
+                                   kind <= sql::StatementKind::kCopyFrom;
   if (!(statement.statement->locks_rows || may_lock_in_routine) || !statement.plan->reads_table ||
       (statement.statement->is_write && transaction.state.is_ending))
     return;

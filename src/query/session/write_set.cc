@@ -24,7 +24,9 @@ void WriteSet::add_row(const sql::Table& table, ByteSpan key, uint64_t savepoint
   if (tracks_rows_) add_hash(hash_row_key(table.tree, key), savepoint_number);
 }
 
-void WriteSet::add_schema_change(sql::StatementKind kind, uint64_t savepoint_number) {
+void WriteSet::add_schema_change(sql::StatementKind kind, std::string_view command_tag,
+                                 uint64_t savepoint_number) {
+  if (command_tag.ends_with(" FUNCTION")) add_hash(hash_table_name(sql::kFunctionListName), savepoint_number);
   if (kind == sql::StatementKind::kCreateIndex || kind == sql::StatementKind::kDropIndex) return;
   add_hash(
       kind == sql::StatementKind::kCreateTable ? hash_table_name(sql::kTableListName) : kSchemaChangeHash,
@@ -37,7 +39,8 @@ void WriteSet::roll_back_to_savepoint(uint64_t savepoint_number) {
 }
 
 bool WriteSet::has_table(std::string_view name) const {
-  return hashes_.contains(kSchemaChangeHash) || hashes_.contains(hash_table_name(name));
+  return (name != sql::kFunctionListName && hashes_.contains(kSchemaChangeHash)) ||
+         hashes_.contains(hash_table_name(name));
 }
 
 bool WriteSet::has_row(const TreeId& tree, ByteSpan key) const {

@@ -18,7 +18,7 @@ class WriteSet {
 
   void add_row(const sql::Table& table, ByteSpan key, uint64_t savepoint_number);
   // Counts as a write of every table that a statement of `kind` could change, but of no row.
-  void add_schema_change(sql::StatementKind kind, uint64_t savepoint_number);
+  void add_schema_change(sql::StatementKind kind, std::string_view command_tag, uint64_t savepoint_number);
   // Forgets the writes since the creation of that savepoint.
   void roll_back_to_savepoint(uint64_t savepoint_number);
 

@@ -120,3 +120,33 @@ FETCH amounts
 CREATE TABLE balances (id int, amount int)
 unsupported: FETCH amounts
 ROLLBACK
+-- Later rows would be computed with another role, time zone or definition.
+CREATE TABLE batches AS SELECT n AS id, timestamptz '2020-01-01 00:00Z' AS sent FROM generate_series(1, 3) n
+CREATE TABLE batch_numbers AS SELECT generate_series(1, 3) AS id
+CREATE FUNCTION get_rate() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'
+CREATE FUNCTION get_fee() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN get_rate(); END'
+CREATE FUNCTION count_overrides() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM overrides); EXCEPTION WHEN undefined_table THEN RETURN -1; END'
+BEGIN; CREATE ROLE batch_clerk; DECLARE fees CURSOR FOR SELECT get_fee() FROM batches; DECLARE plain CURSOR FOR SELECT id FROM batch_numbers
+FETCH fees
+SET LOCAL ROLE batch_clerk; SET LOCAL TimeZone = 'Asia/Tokyo'
+FETCH plain
+RESET TimeZone
+unsupported: FETCH fees
+ROLLBACK
+BEGIN; DECLARE times CURSOR FOR SELECT sent::text FROM batches
+FETCH times
+SET LOCAL TimeZone = 'Asia/Tokyo'
+unsupported: FETCH times
+ROLLBACK
+BEGIN; DECLARE fees CURSOR FOR SELECT get_fee() FROM batches
+FETCH fees
+TRUNCATE batch_numbers
+FETCH fees
+CREATE OR REPLACE FUNCTION get_rate() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 2; END'
+unsupported: FETCH fees
+ROLLBACK
+BEGIN; DECLARE counts CURSOR FOR SELECT count_overrides() FROM batches
+FETCH counts
+CREATE TABLE overrides (id int)
+unsupported: FETCH counts
+ROLLBACK

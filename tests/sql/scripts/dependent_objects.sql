@@ -106,3 +106,22 @@ SELECT * FROM list_rates()
 -- A function keeps its volatility.
 CREATE FUNCTION get_constant() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1'
 SELECT provolatile, pg_get_functiondef(oid) FROM pg_proc WHERE proname = 'get_constant'
+-- A view that fails when it runs keeps its columns in the catalog.
+CREATE TABLE serial_batches (id serial)
+CREATE VIEW last_batch AS SELECT currval(pg_get_serial_sequence('serial_batches', 'id')) AS id
+SET search_path = public
+SELECT column_name::text, data_type::text FROM information_schema.columns WHERE table_name = 'last_batch'
+SELECT * FROM script.last_batch
+SET search_path = script
+INSERT INTO serial_batches DEFAULT VALUES
+SELECT * FROM last_batch
+DROP TABLE serial_batches
+SELECT attname::text, atttypid::int FROM pg_attribute WHERE attrelid = 'last_batch'::regclass
+SELECT definition IS NOT NULL FROM pg_views WHERE viewname = 'last_batch'
+SELECT * FROM last_batch
+CREATE VIEW first_level AS SELECT 1 AS a
+CREATE VIEW second_level AS SELECT a FROM first_level
+unsupported: CREATE OR REPLACE VIEW first_level AS SELECT a FROM second_level
+unsupported: CREATE OR REPLACE VIEW first_level AS SELECT a FROM first_level
+CREATE OR REPLACE VIEW second_level AS SELECT a + 1 AS a FROM first_level
+SELECT * FROM second_level

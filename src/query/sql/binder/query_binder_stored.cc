@@ -36,9 +36,16 @@ class ViewResolver final : public ObjectResolver {
     return objects_.list_column_domains(table);
   }
   std::optional<QualifiedName> find_owned_sequence(const QualifiedName& table,
-                                                   std::string_view column) override {
+                                                   std::string_view column) override try {
     return objects_.find_owned_sequence(table, column);
+  } catch (const SqlError& error) {
+    if (!error.is_data_dependent()) throw;
+    lookup_error = error;
+    return std::nullopt;
   }
+
+  // Of pg_get_serial_sequence, whose table is resolved for each reader and may have been dropped.
+  std::optional<SqlError> lookup_error;
 
  private:
   const ViewRecord& view_;
@@ -82,9 +89,16 @@ std::optional<OverloadMatch> match_overload(const FunctionRecord& record,
   return match;
 }
 
-// `bytes` is the message.
-Value call_unsupported_error(const Call& call) {
-  throw_error(sqlstate::kFeatureNotSupported, "{}", call.expression.bytes);
+// `bytes` is the SQLSTATE and the message.
+Value call_deferred_error(const Call& call) {
+  constexpr size_t kCodeSize = 5;
+  throw SqlError(call.expression.bytes.substr(0, kCodeSize), call.expression.bytes.substr(kCodeSize));
+}
+
+// The error waits for an execution of `query`, so that the catalog can still describe its columns.
+void defer_error(const SqlError& error, Query& query) {
+  query.offset = mark_stable_if(true, make_call(call_deferred_error, {TypeId::kBigint}, {}));
+  query.offset.bytes = error.code + error.what();
 }
 
 }  // namespace
@@ -136,11 +150,10 @@ void QueryBinder::bind_view(const QualifiedName& name, Source& source) {
     const StoredMeaning meaning = find_view_meaning();
     const ParseTree tree(meaning.statement);
     Query& query = source.queries.emplace_back(bind_query(*tree.get_root().select_stmt));
-    // The error waits for an execution, so that the catalog can still describe the view.
-    if (meaning.is_ambiguous) {
-      query.offset = mark_stable_if(true, make_call(call_unsupported_error, {TypeId::kBigint}, {}));
-      query.offset.bytes = describe_ambiguous_meaning("view", securable.name.name);
-    }
+    if (resolver.lookup_error) defer_error(*resolver.lookup_error, query);
+    if (meaning.is_ambiguous)
+      defer_error({sqlstate::kFeatureNotSupported, describe_ambiguous_meaning("view", securable.name.name)},
+                  query);
   }
   source.queries[0].names = view.column_names;
   add_query_columns(source);

@@ -7,6 +7,7 @@
 #include "query/sql/catalog/partition_store.h"
 #include "query/sql/catalog/schema_statement.h"
 #include "query/sql/routine/function_record.h"
+#include "query/sql/routine/function_statements.h"
 
 namespace redoguard::sql {
 namespace {
@@ -18,7 +19,7 @@ class ObjectRemoval {
 
   void drop_objects(std::span<const ObjectName> names) {
     for (const ObjectName& name : names) add_name(name);
-    const std::vector<CatalogObject> objects = list_objects(store_);
+    std::vector<CatalogObject> objects = list_objects(store_);
     // Only a schema, a type, a function or a sequence can have dependents that its own row does not name.
     const bool reads_all_tables = std::ranges::any_of(names, [this](const ObjectName& name) {
       if (name.kind != ObjectKind::kTable) return name.kind != ObjectKind::kIndex;
@@ -30,6 +31,7 @@ class ObjectRemoval {
     std::ranges::stable_partition(tables,
                                   [](const TableRecord& table) { return !table.definition.partition; });
     for (const TableRecord& table : tables) add_table_if_dependent(table.definition);
+    add_unrecorded_dependencies(objects);
     while (std::ranges::count_if(
                objects, [this](const CatalogObject& object) { return add_if_dependent(object); }) > 0)
       continue;
@@ -103,6 +105,15 @@ class ObjectRemoval {
     if (!is_dropped(name)) return;
     for (const std::string& sequence : table.list_owned_sequences())
       add_name({ObjectKind::kSequence, {table.schema, sequence}});
+  }
+
+  void add_unrecorded_dependencies(std::vector<CatalogObject>& objects) const {
+    if (std::ranges::none_of(names_, [](const auto& name) { return name.first == ObjectKind::kSequence; }))
+      return;
+    for (CatalogObject& object : objects) {
+      if (object.name.kind == ObjectKind::kView)
+        std::ranges::move(list_unrecorded_sequences(object), std::back_inserter(object.dependencies));
+    }
   }
 
   // Returns whether it has added `object`.

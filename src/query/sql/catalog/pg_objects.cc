@@ -177,7 +177,9 @@ void add_comments(SystemRowWriter& writer) {
     add_comment({"pg_namespace", kPublicNamespace.oid}, "standard public schema");
 }
 
-std::vector<Column> list_query_columns(SystemSchema& schema, const std::string& query) {
+// nullopt if `query` cannot be planned. Earlier releases could drop what a view needs, or make views
+// recursive, and one such view must not make the catalog unreadable.
+std::optional<std::vector<Column>> list_query_columns(SystemSchema& schema, const std::string& query) try {
   const RunContext& run = schema.get_store().get_run();
   // Planning uses other stores.
   const absl::Cleanup attach_run = [&] { schema.get_store().attach_run(run); };
@@ -186,6 +188,9 @@ std::vector<Column> list_query_columns(SystemSchema& schema, const std::string& 
   columns.reserve(plan->columns.size());
   for (const ResultColumn& column : plan->columns) columns.push_back({column.name, column.type});
   return columns;
+} catch (const SqlError& error) {
+  if (!error.is_data_dependent() && error.code != sqlstate::kStatementTooComplex) throw;
+  return std::nullopt;
 }
 
 std::vector<std::string> list_column_names(const std::vector<Column>& columns) {
@@ -353,7 +358,8 @@ constexpr auto kObjectFunctions = std::to_array<SystemFunction>({
 
 std::vector<Column> list_view_columns(SystemSchema& schema, const QualifiedName& name) {
   return list_query_columns(schema, fmt::format("SELECT * FROM {}.{}", format_identifier(name.schema),
-                                                format_identifier(name.name)));
+                                                format_identifier(name.name)))
+      .value_or(std::vector<Column>());
 }
 
 std::string format_view_query(SystemExecution& execution, const NamedObject& view) {
@@ -365,18 +371,14 @@ std::string format_view_query(SystemExecution& execution, const NamedObject& vie
   if (!record.uses_current_rules.value) {
     query = restore_integer_positions(query);
     // A restored dump gets the mark, so the text must spell out the meaning of release 0.7.0 if it has one.
-    if (std::string previous_query = add_previous_column_names(query); previous_query != query) {
-      try {
-        std::ignore = list_query_columns(execution.schema, make_search_path_prefix(path) + previous_query);
-        query = std::move(previous_query);
-      } catch (const SqlError& error) {
-        if (!error.is_data_dependent()) throw;
-      }
-    }
+    if (std::string previous_query = add_previous_column_names(query);
+        previous_query != query &&
+        list_query_columns(execution.schema, make_search_path_prefix(path) + previous_query))
+      query = std::move(previous_query);
   }
-  const std::vector<Column> columns =
+  const std::optional<std::vector<Column>> columns =
       list_query_columns(execution.schema, make_search_path_prefix(path) + query);
-  if (list_column_names(columns) == record.column_names) return fmt::format(" {};", query);
+  if (columns && list_column_names(*columns) == record.column_names) return fmt::format(" {};", query);
   std::vector<std::string> names(record.column_names.size());
   std::ranges::transform(record.column_names, names.begin(), format_identifier);
   return fmt::format(" SELECT {0} FROM ({1}) {2}({0});", fmt::to_string(fmt::join(names, ", ")), query,

@@ -9,6 +9,7 @@
 namespace redoguard::sql {
 
 // Only their names and types.
+// Empty for a view that cannot be planned.
 [[nodiscard]] std::vector<Column> list_view_columns(SystemSchema& schema, const QualifiedName& name);
 // A SELECT that gives the rows and the column names of `view` under the search path of `execution`.
 [[nodiscard]] std::string format_view_query(SystemExecution& execution, const NamedObject& view);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "query/sql/types/arena.h"
+
 namespace redoguard::sql {
 namespace {
 
@@ -95,6 +97,7 @@ void RowSorter::add_row(ByteSpan key, absl::FunctionRef<void(Bytes&)> append_row
   if (retained_count_ == 0 || (cutoff_key_ && key >= *cutoff_key_)) return;
   append_row(record_.assign(key));
   storage_->add_record(record_, key.size());
+  release_large_buffers(record_);  // No limit counts it, and a statement can have many sorters.
   if (storage_->entries.size() / 2 >= retained_count_ && storage_->memory.get_size() > kMinCompactedSortSize)
     compact_storage();
   if (storage_->memory.should_spill()) spill_storage();

@@ -203,6 +203,7 @@ RoutineFrame::RoutineFrame(Execution& caller, const StoredFunction& function,
   context.pending_change_id = 0;
   context.first_step_time.reset();
   context.literal_time_zone.reset();
+  record_catalog_read(kFunctionListName);
   caller.add_cost(variables.size() * WorkMeter::kRowCost);
   charge_memory(0);
   for (size_t index = 0; const FunctionParameter& parameter : function.record.parameters) {
@@ -224,6 +225,11 @@ RoutineFrame::RoutineFrame(Execution& caller, const StoredFunction& function,
     if (column.user_type && function.record.returns_set)
       add_domain(routine_.get_variable_index(Routine::kResult), result.fields.size() - 1, *column.user_type);
   }
+}
+
+void RoutineFrame::record_catalog_read(std::string_view list_name) const {
+  if (context.lock_observer != nullptr && root_plan_.kind == StatementKind::kSelect)
+    context.lock_observer->record_volatile_read({.name = std::string(list_name)});
 }
 
 void RoutineFrame::run_atomically(absl::FunctionRef<void()> function) {
@@ -277,8 +283,15 @@ PlanPointer RoutineFrame::make_plan(const std::string& text, RoutineBindings bin
   std::vector<TypeId> types;
   types.reserve(bindings.parameters.size());
   for (const RoutineBindings::Parameter& parameter : bindings.parameters) types.push_back(parameter.type.id);
-  PlanPointer plan = PlanCache().get_plan(function_.search_path_prefix + text, types, *run,
-                                          std::make_shared<const RoutineBindings>(std::move(bindings)));
+  PlanPointer plan;
+  try {
+    plan = PlanCache().get_plan(function_.search_path_prefix + text, types, *run,
+                                std::make_shared<const RoutineBindings>(std::move(bindings)));
+  } catch (const SqlError& error) {
+    // A handler may turn the absence of the table into a result.
+    if (error.code == sqlstate::kUndefinedTable) record_catalog_read(kTableListName);
+    throw;
+  }
   if (plan->parameter_types.size() > types.size())
     throw_error(sqlstate::kUndefinedParameter, "there is no parameter ${}", types.size() + 1);
   cache_.merge_enum_types(plan->body->enum_types);
@@ -409,9 +422,9 @@ uint64_t RoutineFrame::run_sql(const PreparedSql& prepared, RowVisitor visit_row
     for (const PlanTable& used : prepared.plan->body->tables)
       context.lock_observer->record_volatile_read(*used.table);
     const std::string& path_prefix = function_.search_path_prefix;
-    if (root_plan_.kind == StatementKind::kSelect && !prepared.plan->body->tables.empty() &&
-        !path_prefix.empty() && get_search_path(path_prefix).schemas.size() > 1)
-      context.lock_observer->record_volatile_read({.name = std::string(kTableListName)});
+    if (!prepared.plan->body->tables.empty() && !path_prefix.empty() &&
+        get_search_path(path_prefix).schemas.size() > 1)
+      record_catalog_read(kTableListName);
   }
   VisitingSink sink(visit_row);
   return caller_.query->get_nested_executor().execute_nested_plan(

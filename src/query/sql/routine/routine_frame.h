@@ -107,6 +107,8 @@ class RoutineFrame {
     QualifiedName domain;  // Empty for a type such as regclass.
   };
 
+  // For a query that is fetched in parts. `list_name` is kTableListName or kFunctionListName.
+  void record_catalog_read(std::string_view list_name) const;
   void start_subtransactions(AtomicBlock* block);
   void add_domain_check(size_t variable_index, size_t field_index, std::string statement,
                         QualifiedName domain);

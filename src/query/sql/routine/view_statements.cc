@@ -72,6 +72,21 @@ void check_replacement(SchemaStatement& statement, const QualifiedName& name,
                 "cannot drop, rename or change the type of a column of view \"{}\"", name.name);
 }
 
+// Such a view could not be planned, and so would have no columns.
+void check_no_recursion(SchemaStatement& statement, const ObjectName& view,
+                        std::span<const ViewReference> references) {
+  std::vector<ObjectName> names(references.size());
+  std::ranges::transform(references, names.begin(), &ViewReference::object);
+  for (std::set<QualifiedName> visited_names; !names.empty();) {
+    const ObjectName name = std::move(names.back());
+    names.pop_back();
+    if (name == view) throw_unsupported("a view that refers to itself");
+    if (name.kind != ObjectKind::kView || !visited_names.insert(name.name).second) continue;
+    if (const std::optional<CatalogObject> object = statement.catalog.find_object(name.kind, name.name))
+      names.insert(names.end(), object->dependencies.begin(), object->dependencies.end());
+  }
+}
+
 }  // namespace
 
 void create_view(SchemaStatement& statement, const PgQuery__ViewStmt& node) {
@@ -111,12 +126,35 @@ void create_view(SchemaStatement& statement, const PgQuery__ViewStmt& node) {
   view.references = list_view_references(statement, *node.query);
   CatalogObject object{{ObjectKind::kView, name}, encode_record(view)};
   for (const ViewReference& reference : view.references) {
-    if (reference.object != object.name && std::ranges::count(object.dependencies, reference.object) == 0)
+    if (std::ranges::count(object.dependencies, reference.object) == 0)
       object.dependencies.push_back(reference.object);
   }
-  if (const auto replaced = statement.catalog.find_object(ObjectKind::kView, name))
+  if (const auto replaced = statement.catalog.find_object(ObjectKind::kView, name)) {
+    check_no_recursion(statement, object.name, view.references);
     object.comment = replaced->comment;
+  }
   store_object(statement.store, object);
+}
+
+std::vector<ObjectName> list_unrecorded_sequences(const CatalogObject& view) {
+  const auto record = decode_record<ViewRecord>(view.definition);
+  std::vector<ObjectName> sequences;
+  const auto add_sequence = [&](ObjectKind kind, const QualifiedName& name, int32_t /*location*/) {
+    if (kind != ObjectKind::kSequence ||
+        std::ranges::count(record.references, name, &ViewReference::written_name) > 0)
+      return;
+    // The search path of the reader resolves the name.
+    for (const std::string& schema : {std::string(kPublicSchema), view.name.name.schema})
+      sequences.push_back({kind, {name.schema.empty() ? schema : name.schema, name.name}});
+  };
+  const ParseTree tree(record.query);
+  const std::set<const Node*> with_references = list_with_references(tree.get_root());
+  visit_nodes(tree.get_root().base, [&](const Node& node) {
+    visit_object_names(node, add_sequence);
+    if (node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR && !with_references.contains(&node))
+      add_sequence(ObjectKind::kSequence, get_relation_name(*node.range_var), node.range_var->location);
+  });
+  return sequences;
 }
 
 std::vector<QualifiedName> list_grouped_tables(TreeStore& store, const CatalogObject& view) try {
