@@ -38,7 +38,7 @@ class Agent::Implementation {
         leader_controller_(loop_, identity_, settings_, member_, observer_, *store_,
                            link_reporter_.get_store_health()),
         renewal_combiner_(loop_, identity_, settings_, member_, *store_, server_),
-        lease_holder_(loop_, identity_, settings_, member_, observer_, renewal_combiner_,
+        lease_holder_(loop_, identity_, settings_, member_, observer_, renewal_combiner_, server_,
                       [this] { publish_state(); }),
         drain_controller_(loop_, identity_, settings_, member_, [this] { publish_state(); }),
         context_{loop_, identity_, settings_, member_, observer_, lease_holder_},

@@ -30,11 +30,11 @@ Result<FenceMethod> select_fence_method(const ClusterRecord& record, const Prote
            absl::c_linear_search(record.storage_off_sites, site);
   };
   // A promotion without the store needs the statement that the primary is off, unless that is the target.
-  if (record.is_detached || is_off(standby) || is_off(primary) ||
-      std::ranges::any_of(statuses, has_passed_later_barrier) ||
+  if (record.is_detached || is_off(primary) || std::ranges::any_of(statuses, has_passed_later_barrier) ||
       is_mutation_enabled(Mutation::kForceWithoutFence)) {
     return FenceMethod::kEnded;
   }
+  if (is_off(standby)) return FenceMethod::kStandbyOff;
   // A site of another database cannot store the promotion.
   if (statuses.contains(standby) && !statuses.at(standby).is_foreign_to(record)) return FenceMethod::kStandby;
   if (statuses.contains(primary)) return FenceMethod::kPrimary;

@@ -11,9 +11,10 @@ enum class FenceMethod : uint8_t {
   kStandby,  // Its storage is closed, and reports when its grants end.
   kPrimary,  // Its storage holds the promotion, so its instances learn of it with their next membership
              // lease.
-  // No further grant or membership lease of the term is issued: a site has passed a later barrier, or the
-  // operator has stated that one of the two storage services is off.
+  // No further membership lease of the term is issued: a site has passed a later barrier, or the operator has
+  // stated that the primary's storage is off.
   kEnded,
+  kStandbyOff,  // By the operator's statement. Its last grant may have been an extended one.
   kIsolationTimeout,
 };
 

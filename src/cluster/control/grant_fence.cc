@@ -41,6 +41,7 @@ Task<Result<Duration>> GrantFence::fence_term(const RoleInputs& inputs, const Pr
   const Result<FenceMethod> method = select_fence_method(inputs.record, term, inputs.statuses);
   if (!method) co_return tl::unexpected(method.error());
   if (*method == FenceMethod::kEnded) co_return kWriteGrantWaitTime;
+  if (*method == FenceMethod::kStandbyOff) co_return kWriteGrantWaitTime + kMaxExtensionWaitTime;
   if (*method == FenceMethod::kIsolationTimeout)
     co_return failure_timing::add_clock_margin(term.isolation_timeout);
 
@@ -61,7 +62,8 @@ Task<Result<Duration>> GrantFence::fence_term(const RoleInputs& inputs, const Pr
   if (*method == FenceMethod::kPrimary) co_return kWriteGrantWaitTime;
   const Result<WriteGrantAge> grant =
       co_await context_.clients.send_storage_request(site, GetWriteGrantAge{}, timeout);
-  co_return kWriteGrantWaitTime - (grant ? std::min(grant->age, kWriteGrantWaitTime) : Duration::zero());
+  co_return kWriteGrantWaitTime -
+      (grant ? std::min(grant->age, kWriteGrantWaitTime) : -kMaxExtensionWaitTime);
 }
 
 }  // namespace redoguard

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "cluster/control/agent_settings.h"
-#include "common/protocol/grant_messages.h"
+#include "cluster/control/grant_router.h"
 
 namespace redoguard {
 
@@ -14,6 +13,7 @@ class GrantHolder {
     uint64_t grantor_start_id = 0;
     uint64_t protection_term = 0;
     TimePoint max_deadline;
+    bool allows_relays = false;
   };
 
   struct Callbacks {
@@ -24,7 +24,7 @@ class GrantHolder {
   };
 
   GrantHolder(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
-              Callbacks callbacks);
+              RpcServer& server, Callbacks callbacks);
 
   // Must be called after the result of is_lease_needed has changed.
   void update_role() { timer_->start_after(Duration::zero()); }
@@ -40,21 +40,23 @@ class GrantHolder {
  private:
   void process_tick();
   void request_grant(const Source& source);
+  void accept_grant(uint64_t protection_term, TimePoint send_time, TimePoint deadline);
   void release_grant();
 
   EventLoop& loop_;
   const InstanceIdentity& identity_;
-  const AgentSettings& settings_;
   Callbacks callbacks_;
   uint64_t holder_id_;
   uint64_t request_number_ = 0;
   uint64_t released_number_ = 0;  // The grants up to this request are ignored.
+  uint64_t granted_number_ = 0;   // Of the newest grant. The routes can reorder responses.
   uint64_t granted_term_ = 0;
   TimePoint deadline_;
   std::optional<TimePoint> series_start_time_;
   TimePoint response_time_;
   std::string grantor_site_;
-  std::optional<RpcClient> grantor_;
+  Duration round_trip_{};  // Of the last request that storage has answered.
+  GrantRouter router_;
   RpcClient log_;
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<Timer> gap_timer_;

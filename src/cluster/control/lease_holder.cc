@@ -16,7 +16,8 @@ constexpr int kSlowStoreTimeoutCount = 3;
 
 LeaseHolder::LeaseHolder(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
                          const SiteMember& member, ClusterObserver& observer,
-                         ConfigurationStore& renewal_store, std::function<void()> on_change)
+                         ConfigurationStore& renewal_store, RpcServer& server,
+                         std::function<void()> on_change)
     : loop_(loop),
       identity_(identity),
       settings_(settings),
@@ -27,7 +28,7 @@ LeaseHolder::LeaseHolder(EventLoop& loop, const InstanceIdentity& identity, cons
       holder_id_(loop.generate_random()),
       poll_timer_(loop.create_timer([this] { poll_if_outdated(); })),
       expiry_timer_(loop.create_timer([this] { log_expiry(); })),
-      grant_holder_(loop, identity, settings,
+      grant_holder_(loop, identity, settings, server,
                     {[this] { return find_grant_source(); }, [this] { return is_lease_needed(); },
                      [this] {
                        // A grant is shorter than a lease in the store, and so rarely changes the deadline.
@@ -78,8 +79,10 @@ std::optional<GrantHolder::Source> LeaseHolder::find_grant_source() const {
     max_deadline = renewal_time_ + record.isolation_timeout;
     if (loop_.get_time() >= max_deadline) return std::nullopt;
   }
+  // While the lease in the store is renewed, relays would only multiply the requests to a failed standby.
+  const bool allows_relays = deadline_ - loop_.get_time() < settings_.write_lease_duration / 2;
   return GrantHolder::Source{configuration.synchronous_site, record.grantor_start_id,
-                             configuration.protection_term, max_deadline};
+                             configuration.protection_term, max_deadline, allows_relays};
 }
 
 bool LeaseHolder::can_rely_on_grants() const {

@@ -13,7 +13,7 @@ class LeaseHolder {
   // `on_change` runs when the deadline changes.
   LeaseHolder(EventLoop& loop, const InstanceIdentity& identity, const AgentSettings& settings,
               const SiteMember& member, ClusterObserver& observer, ConfigurationStore& renewal_store,
-              std::function<void()> on_change);
+              RpcServer& server, std::function<void()> on_change);
 
   // Must be called after the membership or the newest record has changed.
   void update_role();

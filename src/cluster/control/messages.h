@@ -4,6 +4,7 @@
 // answer kUnavailable. kConflict is a refusal. A response means that the change has started.
 
 #include "cluster/control/role_rules.h"
+#include "common/protocol/grant_messages.h"
 #include "common/runtime/configuration_store.h"
 
 namespace redoguard {
@@ -25,6 +26,15 @@ struct CombineRenewal {
   static constexpr uint16_t kType = 506;
   using Response = StoreResponse;
   StoreTransaction transaction;
+};
+
+// To another instance of the primary, or from cluster version 7 on to one of the standby. The response is
+// that of the standby's storage, or kUnavailable.
+struct RelayWriteGrant {
+  static constexpr uint16_t kType = 510;
+  using Response = EmptyResponse;
+  std::string standby_site;
+  RequestWriteGrant request;
 };
 
 // To the site that is to be promoted.

@@ -11,8 +11,12 @@ namespace redoguard {
 
 // Counts from the time at which the request was sent.
 inline constexpr Duration kWriteGrantDuration = failure_timing::kMembershipLeaseDuration;
-// Neither a grant nor a membership lease outlasts this time on another clock.
+// Neither a grant without an extension nor a membership lease outlasts this time on another clock.
 inline constexpr Duration kWriteGrantWaitTime = failure_timing::add_clock_margin(kWriteGrantDuration);
+// So an extended grant delays a failover no longer than a lease in the store.
+inline constexpr Duration kMaxWriteGrantExtension = failure_timing::kWriteLeaseDuration - kWriteGrantDuration;
+// What any extension adds to kWriteGrantWaitTime.
+inline constexpr Duration kMaxExtensionWaitTime = failure_timing::add_clock_margin(kMaxWriteGrantExtension);
 
 // kConflict unless storage is the named process, and is open as the standby of `primary_site` in that term.
 struct RequestWriteGrant {
@@ -21,8 +25,9 @@ struct RequestWriteGrant {
   uint64_t grantor_start_id = 0;  // 0 only tests the link.
   std::string primary_site;
   uint64_t protection_term = 0;
-  uint64_t holder_id = 0;       // Random for each process.
-  uint64_t request_number = 0;  // Increases for one holder.
+  uint64_t holder_id = 0;        // Random for each process.
+  uint64_t request_number = 0;   // Increases for one holder.
+  Since<7, Duration> extension;  // Of kWriteGrantDuration, for a long round trip.
 };
 
 // The holder has stopped replying to clients, and ignores the grants up to `request_number`.
@@ -34,7 +39,7 @@ struct ReleaseWriteGrant {
 
 struct WriteGrantAge {
   // Of the newest grant that is not released. The start of the process counts as one, because its predecessor
-  // may have granted until then.
+  // may have granted until then. An extension dates a grant later, so the age can be negative.
   Duration age{};
 };
 

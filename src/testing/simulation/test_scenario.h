@@ -164,8 +164,12 @@ inline void set_isolation(Scenario& scenario, const std::string& site, bool is_i
 // While cut, the instances of `site` have only the write leases in the store.
 inline void set_grant_cut(Scenario& scenario, const std::string& site, const std::string& standby,
                           bool is_cut) {
-  for (const Host& host : scenario.cluster.list_instances(site))
-    scenario.environment.get_network().set_service_cut(host, {standby}, Service::kStorage, is_cut);
+  Network& network = scenario.environment.get_network();
+  for (const Host& host : scenario.cluster.list_instances(site)) {
+    network.set_service_cut(host, {standby}, Service::kStorage, is_cut);
+    for (const Host& relay : scenario.cluster.list_instances(standby))
+      network.set_service_cut(host, relay, Service::kAgent, is_cut);
+  }
 }
 
 inline void stall_loop(Scenario& scenario, const Host& host, const std::string& name, Duration duration) {

@@ -18,13 +18,18 @@ Result<> WriteGrantor::grant_lease(const RequestWriteGrant& request, TimePoint n
     return make_error(ErrorCode::kConflict, "site {} grants no write lease in protection_term={}", site_,
                       request.protection_term);
   }
+  const Duration extension = request.extension.value;
+  if (extension < Duration::zero() || extension > kMaxWriteGrantExtension)
+    return make_error(ErrorCode::kInvalidArgument, "invalid extension_ms={} of a grant", extension / 1ms);
   std::erase_if(grants_, [&](const auto& entry) {
     const bool has_ended = now - entry.second.time > failure_timing::kWriteLeaseDuration;
     if (has_ended) forgotten_grant_time_ = std::max(forgotten_grant_time_, entry.second.time);
     return has_ended;
   });
   Grant& grant = grants_[request.holder_id];
-  grant = {std::max(grant.request_number, request.request_number), now};
+  const TimePoint time =
+      extension == Duration::zero() ? now : now + failure_timing::add_clock_margin(extension);
+  grant = {std::max(grant.request_number, request.request_number), std::max(grant.time, time)};
   return {};
 }
 

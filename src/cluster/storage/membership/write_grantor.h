@@ -11,7 +11,7 @@ namespace redoguard::storage {
 class WriteGrantor {
  public:
   WriteGrantor(const SiteView& view, std::string site, TimePoint start_time)
-      : view_(view), site_(std::move(site)), forgotten_grant_time_(start_time) {}
+      : view_(view), site_(std::move(site)), forgotten_grant_time_(start_time + kMaxExtensionWaitTime) {}
 
   [[nodiscard]] Result<> grant_lease(const RequestWriteGrant& request, TimePoint now);
   void release_lease(const ReleaseWriteGrant& release);

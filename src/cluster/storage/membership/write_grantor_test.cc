@@ -35,20 +35,28 @@ TEST_F(WriteGrantorTest, GrantsOnlyAsTheNamedOpenStandbyOfTheTerm) {
 }
 
 TEST_F(WriteGrantorTest, CountsItsStartAsAGrant) {
-  EXPECT_EQ(grantor_.get_grant_age(kStartTime + 10ms), 10ms);
+  EXPECT_EQ(grantor_.get_grant_age(kStartTime + 10ms), 10ms - kMaxExtensionWaitTime);
+}
+
+TEST_F(WriteGrantorTest, ExtendedGrantOutlastsALaterShortOne) {
+  ASSERT_TRUE(grantor_.grant_lease({7, "a", 3, 1, 1, {550ms}}, kStartTime + 5s));
+  ASSERT_TRUE(request_grant(1, 2, 5100ms));
+  EXPECT_EQ(grantor_.get_grant_age(kStartTime + 5200ms), -451ms);
+  for (const Duration extension : {-1ms, 801ms})
+    EXPECT_FALSE(grantor_.grant_lease({7, "a", 3, 1, 3, {extension}}, kStartTime + 6s));
 }
 
 TEST_F(WriteGrantorTest, ReleaseEndsNeitherALaterGrantNorThatOfAnotherHolder) {
-  ASSERT_TRUE(request_grant(2, 1, 900ms));
-  ASSERT_TRUE(request_grant(1, 2, 950ms));
+  ASSERT_TRUE(request_grant(2, 1, 1900ms));
+  ASSERT_TRUE(request_grant(1, 2, 1950ms));
   // A request from an earlier connection.
-  ASSERT_TRUE(request_grant(1, 1, 960ms));
+  ASSERT_TRUE(request_grant(1, 1, 1960ms));
   grantor_.release_lease({1, 1});
-  EXPECT_EQ(grantor_.get_grant_age(kStartTime + 1s), 40ms);
+  EXPECT_EQ(grantor_.get_grant_age(kStartTime + 2s), 40ms);
   grantor_.release_lease({1, 2});
-  EXPECT_EQ(grantor_.get_grant_age(kStartTime + 1s), 100ms);
+  EXPECT_EQ(grantor_.get_grant_age(kStartTime + 2s), 100ms);
   grantor_.release_lease({2, 1});
-  EXPECT_EQ(grantor_.get_grant_age(kStartTime + 1s), 1s);
+  EXPECT_EQ(grantor_.get_grant_age(kStartTime + 2s), 2s - kMaxExtensionWaitTime);
 }
 
 }  // namespace
