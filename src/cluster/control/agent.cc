@@ -2,6 +2,7 @@
 
 #include "cluster/control/branch_rules.h"
 #include "cluster/control/drain_controller.h"
+#include "cluster/control/grantor_confirmer.h"
 #include "cluster/control/instance_prober.h"
 #include "cluster/control/link_reporter.h"
 #include "cluster/control/messages.h"
@@ -40,6 +41,7 @@ class Agent::Implementation {
         renewal_combiner_(loop_, identity_, settings_, member_, *store_, server_),
         lease_holder_(loop_, identity_, settings_, member_, observer_, renewal_combiner_, server_,
                       [this] { publish_state(); }),
+        grantor_confirmer_(loop_, identity_, settings_, observer_, lease_holder_, server_),
         drain_controller_(loop_, identity_, settings_, member_, [this] { publish_state(); }),
         context_{loop_, identity_, settings_, member_, observer_, lease_holder_},
         coordinator_(context_, server_) {
@@ -148,6 +150,7 @@ class Agent::Implementation {
   StoreLeaderController leader_controller_;
   RenewalCombiner renewal_combiner_;
   LeaseHolder lease_holder_;
+  GrantorConfirmer grantor_confirmer_;
   DrainController drain_controller_;
   RoleContext context_;
   SiteCoordinator coordinator_;

@@ -20,6 +20,7 @@ ClusterObserver::ClusterObserver(EventLoop& loop, const InstanceIdentity& identi
       on_record_(std::move(on_record)),
       on_snapshot_(std::move(on_snapshot)),
       last_answer_time_(loop.get_time()),
+      promotion_time_(loop.get_time()),
       clients_(loop) {
   // The primary may have instances that this process's configuration file does not list yet.
   snapshot_.leases.resize(kMaxStreamCount);
@@ -80,6 +81,7 @@ void ClusterObserver::observe_own_site(const SiteView& view) {
   own_database_id_ = site_record.configuration.database_id;
   if (newest_record_ && own_database_id_ != DatabaseId{} &&
       newest_record_->configuration.database_id != own_database_id_) {
+    promotion_time_ = loop_.get_time();
     newest_record_.reset();
   }
   const Result<SiteControlState> control = decode_control_state(site_record);
@@ -136,6 +138,7 @@ void ClusterObserver::set_newest_record(const ClusterRecord& record) {
                configuration.synchronous_site, get_protection_mode_name(configuration.protection_mode),
                configuration.is_degraded ? " degraded" : "",
                record.promotion ? " promoting=" + record.promotion->target : "");
+  if (has_pending_promotion()) promotion_time_ = loop_.get_time();
   newest_record_ = record;
   on_record_();
 }

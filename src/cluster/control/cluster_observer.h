@@ -48,6 +48,8 @@ class ClusterObserver {
   void set_coordinator(bool is_coordinator);
   // Takes `record` if it descends from the newest one.
   void offer_record(const ClusterRecord& record);
+  // The operator has stated to this agent that a site or its storage is off.
+  void record_statement() { promotion_time_ = loop_.get_time(); }
   // Also refreshes the snapshot. Returns whether the conditions held.
   Task<Result<bool>> execute_transaction(StoreTransaction transaction) {
     return execute_transaction(std::move(transaction), store_, settings_.store_timeout);
@@ -58,6 +60,10 @@ class ClusterObserver {
 
   [[nodiscard]] ConfigurationStore& get_store() const { return store_; }
   [[nodiscard]] const std::optional<ClusterRecord>& get_newest_record() const { return newest_record_; }
+  // For how long this process has run without a statement and without a pending promotion in its record.
+  [[nodiscard]] Duration get_promotion_age() const {
+    return has_pending_promotion() ? Duration::zero() : loop_.get_time() - promotion_time_;
+  }
   [[nodiscard]] const StoreSnapshot& get_snapshot() const { return snapshot_; }
   [[nodiscard]] uint64_t get_storage_epoch_id() const { return storage_epoch_id_; }
   [[nodiscard]] uint64_t get_stored_barrier_term() const { return stored_barrier_term_; }
@@ -86,6 +92,7 @@ class ClusterObserver {
  private:
   Task<> poll_peer(std::string site);
   void offer_peer_records();
+  [[nodiscard]] bool has_pending_promotion() const { return newest_record_ && newest_record_->promotion; }
   void set_newest_record(const ClusterRecord& record);
   [[nodiscard]] bool is_before_snapshot(const std::vector<StoredValue>& values) const;
   void accept_snapshot(const std::vector<StoredValue>& values);
@@ -110,6 +117,7 @@ class ClusterObserver {
   std::optional<TimePoint> snapshot_time_;
   std::optional<TimePoint> renewal_time_;  // Of the last renewal seen since the store became continuous.
   TimePoint last_answer_time_;
+  TimePoint promotion_time_;
   // Answers are further apart than its timeout only if this process was paused.
   FailureDetector store_detector_{settings_.store_timeout + 4 * settings_.store_poll_interval, {}, {}};
   std::optional<TimePoint> first_outdated_read_time_;  // Of the consecutive reads that were ignored.

@@ -63,6 +63,7 @@ void GrantHolder::request_grant(const Source& source) {
 void GrantHolder::accept_grant(uint64_t protection_term, TimePoint send_time, TimePoint deadline) {
   if (std::exchange(granted_term_, protection_term) != protection_term) deadline_ = {};
   deadline_ = std::max(deadline_, deadline);
+  grant_time_ = send_time;
   if (!series_start_time_) series_start_time_ = loop_.get_time();
   gap_timer_->start_after(std::max(send_time + kMaxGrantGap - loop_.get_time(), Duration::zero()));
   callbacks_.on_change();

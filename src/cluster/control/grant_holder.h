@@ -32,6 +32,10 @@ class GrantHolder {
   [[nodiscard]] TimePoint get_deadline(uint64_t protection_term) const {
     return protection_term == granted_term_ ? deadline_ : TimePoint{};
   }
+  // When the last granted request of `protection_term` was sent.
+  [[nodiscard]] std::optional<TimePoint> get_grant_time(uint64_t protection_term) const {
+    return protection_term == granted_term_ ? std::optional(grant_time_) : std::nullopt;
+  }
   // For how long grants have arrived without a gap.
   [[nodiscard]] Duration get_series_duration() const {
     return series_start_time_ ? loop_.get_time() - *series_start_time_ : Duration::zero();
@@ -51,6 +55,7 @@ class GrantHolder {
   uint64_t released_number_ = 0;  // The grants up to this request are ignored.
   uint64_t granted_number_ = 0;   // Of the newest grant. The routes can reorder responses.
   uint64_t granted_term_ = 0;
+  TimePoint grant_time_;
   TimePoint deadline_;
   std::optional<TimePoint> series_start_time_;
   TimePoint response_time_;

@@ -27,9 +27,10 @@ class LeaseHolder {
     return !get_own_lease().lease.is_released &&
            loop_.get_time() < renewal_time_ + settings_.write_lease_duration;
   }
+  [[nodiscard]] bool is_lease_needed() const;
+  [[nodiscard]] const GrantHolder& get_grant_holder() const { return grant_holder_; }
 
  private:
-  [[nodiscard]] bool is_lease_needed() const;
   [[nodiscard]] bool can_renew_lease() const;
   [[nodiscard]] std::optional<GrantHolder::Source> find_grant_source() const;
   [[nodiscard]] bool can_rely_on_grants() const;

@@ -94,6 +94,16 @@ struct GetKnownRecord {
   using Response = KnownRecord;
 };
 
+struct PromotionAge {
+  Duration age{};  // See ClusterObserver::get_promotion_age.
+};
+
+// To any agent, from cluster version 7 on.
+struct GetPromotionAge {
+  static constexpr uint16_t kType = 511;
+  using Response = PromotionAge;
+};
+
 struct VoidExportStatus {
   uint64_t epoch_id = 0;  // What list_cuts_with_void_redo returns in this epoch is exported.
 };

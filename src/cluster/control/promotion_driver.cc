@@ -100,6 +100,8 @@ Result<ClusterRecord> PromotionDriver::plan_requested_failover(const RoleInputs&
 }
 
 Task<StepResult> PromotionDriver::start_manual_failover(RoleInputs inputs, const StartFailover& request) {
+  if (!request.options.sites_off.empty() || !request.options.storage_off_sites.empty())
+    context_.observer.record_statement();
   add_unknown_records(inputs, request);
   if (is_promoted(inputs, request.options)) {
     confirmation_ = {request.promotion_id, request.fenced_sites, context_.loop.get_time()};

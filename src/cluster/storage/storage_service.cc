@@ -138,6 +138,10 @@ class StorageServer {
       server_->send_response(
           responder, grantor_->grant_lease(request, loop_.get_time()).map([] { return EmptyResponse{}; }));
     });
+    server_->handle_request<ConfirmWriteGrantor>([this](ConfirmWriteGrantor request, auto responder) {
+      server_->send_response(responder,
+                             grantor_->accept_confirmation(request).map([] { return EmptyResponse{}; }));
+    });
     server_->handle_notification<ReleaseWriteGrant>(
         [this](ReleaseWriteGrant release, PeerId) { grantor_->release_lease(release); });
     server_->handle_request<GetWriteGrantAge>([this](GetWriteGrantAge, auto responder) {

@@ -54,6 +54,8 @@ enum class Mutation {
   kFencedStandbyGrants,
   kFenceSkipsEmptySite,
   kSkipGrantWait,
+  kIgnorePromotionAge,
+  kSwitchoverSkipsPrimary,
 };
 
 #ifdef REDOGUARD_MUTATIONS

@@ -18,7 +18,8 @@ inline constexpr Duration kMaxWriteGrantExtension = failure_timing::kWriteLeaseD
 // What any extension adds to kWriteGrantWaitTime.
 inline constexpr Duration kMaxExtensionWaitTime = failure_timing::add_clock_margin(kMaxWriteGrantExtension);
 
-// kConflict unless storage is the named process, and is open as the standby of `primary_site` in that term.
+// kConflict unless storage is the named process or its confirmed successor, and is open as the standby of
+// `primary_site` in that term.
 struct RequestWriteGrant {
   static constexpr uint16_t kType = 190;
   using Response = EmptyResponse;
@@ -28,6 +29,16 @@ struct RequestWriteGrant {
   uint64_t holder_id = 0;        // Random for each process.
   uint64_t request_number = 0;   // Increases for one holder.
   Since<7, Duration> extension;  // Of kWriteGrantDuration, for a long round trip.
+};
+
+// Makes a restarted process grant in place of the one that the record names, in that term. From cluster
+// version 7 on. kConflict unless storage is the process `storage_start_id`.
+struct ConfirmWriteGrantor {
+  static constexpr uint16_t kType = 193;
+  using Response = EmptyResponse;
+  uint64_t storage_start_id = 0;
+  uint64_t grantor_start_id = 0;  // Of the record.
+  uint64_t protection_term = 0;
 };
 
 // The holder has stopped replying to clients, and ignores the grants up to `request_number`.

@@ -6,9 +6,12 @@ namespace redoguard::storage {
 
 Result<> WriteGrantor::grant_lease(const RequestWriteGrant& request, TimePoint now) {
   const ClusterConfiguration& configuration = view_.record.configuration;
-  // A restarted process may have a disk from before a fence, so only a new record makes it the grantor.
+  // A restarted process may have a disk from before a fence, so only a new record or a confirmation makes it
+  // the grantor.
   const bool is_grantor =
       request.grantor_start_id == view_.storage_start_id ||
+      (confirmation_ && request.grantor_start_id == confirmation_->grantor_start_id &&
+       request.protection_term == confirmation_->protection_term) ||
       (request.grantor_start_id != 0 && is_mutation_enabled(Mutation::kRestartedStandbyGrants));
   const bool is_open =
       view_.record.role == SiteRole::kStandby || is_mutation_enabled(Mutation::kFencedStandbyGrants);
@@ -30,6 +33,13 @@ Result<> WriteGrantor::grant_lease(const RequestWriteGrant& request, TimePoint n
   const TimePoint time =
       extension == Duration::zero() ? now : now + failure_timing::add_clock_margin(extension);
   grant = {std::max(grant.request_number, request.request_number), std::max(grant.time, time)};
+  return {};
+}
+
+Result<> WriteGrantor::accept_confirmation(const ConfirmWriteGrantor& confirmation) {
+  if (confirmation.storage_start_id != view_.storage_start_id || confirmation.grantor_start_id == 0)
+    return make_error(ErrorCode::kConflict, "the storage of site {} is not the confirmed process", site_);
+  confirmation_ = confirmation;
   return {};
 }
 

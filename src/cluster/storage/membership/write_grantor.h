@@ -14,6 +14,7 @@ class WriteGrantor {
       : view_(view), site_(std::move(site)), forgotten_grant_time_(start_time + kMaxExtensionWaitTime) {}
 
   [[nodiscard]] Result<> grant_lease(const RequestWriteGrant& request, TimePoint now);
+  [[nodiscard]] Result<> accept_confirmation(const ConfirmWriteGrantor& confirmation);
   void release_lease(const ReleaseWriteGrant& release);
   // See WriteGrantAge.
   [[nodiscard]] Duration get_grant_age(TimePoint now) const;
@@ -26,6 +27,7 @@ class WriteGrantor {
 
   const SiteView& view_;
   std::string site_;
+  std::optional<ConfirmWriteGrantor> confirmation_;
   std::map<uint64_t, Grant> grants_;  // The last one of each recent holder, unless it is released.
   TimePoint forgotten_grant_time_;    // No unreleased grant that `grants_` lacks is newer.
 };

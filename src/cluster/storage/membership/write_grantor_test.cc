@@ -34,6 +34,18 @@ TEST_F(WriteGrantorTest, GrantsOnlyAsTheNamedOpenStandbyOfTheTerm) {
   EXPECT_FALSE(request_grant(1, 3, 0s));
 }
 
+TEST_F(WriteGrantorTest, ConfirmationCountsForOneProcessPredecessorAndTerm) {
+  EXPECT_FALSE(grantor_.accept_confirmation({8, 6, 3}));
+  EXPECT_FALSE(grantor_.accept_confirmation({7, 0, 3}));
+  ASSERT_TRUE(grantor_.accept_confirmation({7, 6, 2}));
+  EXPECT_FALSE(grantor_.grant_lease({6, "a", 3}, kStartTime));
+  ASSERT_TRUE(grantor_.accept_confirmation({7, 6, 3}));
+  EXPECT_TRUE(grantor_.grant_lease({6, "a", 3}, kStartTime));
+  EXPECT_FALSE(grantor_.grant_lease({5, "a", 3}, kStartTime));
+  view_.record.role = SiteRole::kClosed;
+  EXPECT_FALSE(grantor_.grant_lease({6, "a", 3}, kStartTime));
+}
+
 TEST_F(WriteGrantorTest, CountsItsStartAsAGrant) {
   EXPECT_EQ(grantor_.get_grant_age(kStartTime + 10ms), 10ms - kMaxExtensionWaitTime);
 }
