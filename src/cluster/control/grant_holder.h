@@ -28,9 +28,11 @@ class GrantHolder {
 
   // Must be called after the result of is_lease_needed has changed.
   void update_role() { timer_->start_after(Duration::zero()); }
-  // A grant counts only in its own term.
+  // A grant counts only in its own term. In another it has just ended: commits fail at once if the deadline
+  // is long past, and wait otherwise.
   [[nodiscard]] TimePoint get_deadline(uint64_t protection_term) const {
-    return protection_term == granted_term_ ? deadline_ : TimePoint{};
+    if (protection_term == granted_term_) return deadline_;
+    return std::min(deadline_, loop_.get_time() - kWriteGrantDuration);
   }
   // When the last granted request of `protection_term` was sent.
   [[nodiscard]] std::optional<TimePoint> get_grant_time(uint64_t protection_term) const {

@@ -76,6 +76,34 @@ TEST_P(StandbyReplacementTest, CommitsPauseBrieflyWithoutErrorsAndTheFirstStandb
 
 INSTANTIATE_TEST_SUITE_P(StandbyList, StandbyReplacementTest, testing::Values("power", "isolation", "disk"));
 
+// The leases in the store have been idle for longer than the outage timeout, and the first grant of the new
+// term is late.
+TEST(StandbyListTest, ChangeOfTheStandbyRefusesNoCommit) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.workload.stop_clients();
+        settle_cluster(scenario);
+        scenario.run_for(2s);
+        const auto standby = observe_standby(scenario);
+        const auto first_index = std::ssize(scenario.history.attempts);
+        set_grant_cut(scenario, "a", "d", true);
+        scenario.cluster_operator.start_protection_change(ProtectionMode::kMaximumProtection, "d,b");
+        wait_for_standby(scenario, *standby, "d", 2s);
+        for (int index = 0; index < 10; ++index) {
+          Program payment = scenario.workload.draw_payment(0);
+          payment.message_size = 100;
+          scenario.workload.submit_program({"a", {1}}, payment, [](const CommitAttempt&) {});
+          scenario.run_for(10ms);
+        }
+        set_grant_cut(scenario, "a", "d", false);
+        scenario.run_for(1s);
+        for (auto attempt = scenario.history.attempts.begin() + first_index;
+             attempt != scenario.history.attempts.end(); ++attempt)
+          EXPECT_EQ(attempt->outcome, CommitOutcome::kCommitted);
+      },
+      make_list_options());
+}
+
 TEST(StandbyListTest, CommitsAreRefusedWithoutAListedStandby) {
   check_scenario(
       [](Scenario& scenario) {
