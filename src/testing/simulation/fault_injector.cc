@@ -68,6 +68,9 @@ std::span<const FaultInjector::FaultKind> FaultInjector::get_fault_kinds() {
       {"restore-old-disks", &Self::restore_old_disks, 3},
       {"lose-unflushed-redo", &Self::lose_unflushed_redo, 4},
       {"restart-standby-during-takeover", &Self::restart_standby_during_takeover, 2},
+      {"restart-standby-without-store", &Self::restart_standby_without_store, 1},
+      {"lose-store-in-switchover", &Self::lose_store_in_switchover, 1},
+      {"disturb-grants-without-store", &Self::disturb_grants_without_store, 1},
       {"check-progress-during-fault", &Self::check_progress_during_fault, 3},
       {"check-reported-readiness", &Self::check_reported_readiness, 2},
   };

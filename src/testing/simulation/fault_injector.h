@@ -133,6 +133,15 @@ class FaultInjector {
   void promote_during_rewind();
   void promote_during_copy(const std::string& target, SimulatedOperator::CopyKind kind);
 
+  // store_outage_faults.cc
+  void restart_standby_without_store();
+  void lose_store_in_switchover();
+  void disturb_grants_without_store();
+  void cut_off_store(const std::vector<std::string>& sites);
+  void cut_service(const std::vector<Host>& sources, const std::vector<Host>& destinations, Service service);
+  void force_promotion_beside_city(const std::string& target, const ClusterConfiguration& configuration);
+  void run_repeated_load(Duration duration);
+
   // availability_faults.cc
   void check_progress_during_fault();
   void check_reported_readiness();

@@ -33,6 +33,27 @@ inline void settle_cluster(Scenario& scenario) {
     throw Violation("the cluster is not healthy: {}", scenario.cluster_operator.describe_status());
 }
 
+// From the processes of `site` to all members of the store.
+inline void set_store_cut(Scenario& scenario, const std::string& site, bool is_cut) {
+  Network& network = scenario.environment.get_network();
+  for (const Host& host : scenario.cluster.list_processes(site)) {
+    for (const std::string& other : scenario.cluster.list_sites()) {
+      const Host member = MemoryStore::get_member_host(other);
+      is_cut ? network.cut_link(host, member) : network.heal_link(host, member);
+      is_cut ? network.cut_link(member, host) : network.heal_link(member, host);
+    }
+  }
+}
+
+inline void require_commits(Scenario& scenario, Duration duration) {
+  Scheduler& scheduler = scenario.environment.get_scheduler();
+  for (const Duration end_time = scheduler.get_time() + duration; scheduler.get_time() < end_time;) {
+    if (!scenario.workload.wait_for_commit(500ms))
+      throw Violation("no commit: {}", scenario.cluster_operator.describe_status());
+    scenario.run_for(100ms);
+  }
+}
+
 inline void change_protection(Scenario& scenario, ProtectionMode mode, const std::string& synchronous_site) {
   const ClusterConfiguration& configuration = scenario.cluster_operator.get_configuration();
   for (int attempt = 0;

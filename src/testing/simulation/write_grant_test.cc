@@ -1,22 +1,11 @@
 // The synchronous standby grants the write lease, and every promotion must end those grants.
 
 #include "common/protocol/grant_messages.h"
+#include "testing/simulation/expected_failure.h"
 #include "testing/simulation/test_commands.h"
 
 namespace redoguard {
 namespace {
-
-// From the processes of `site` to all members of the store.
-void set_store_cut(Scenario& scenario, const std::string& site, bool is_cut) {
-  Network& network = scenario.environment.get_network();
-  for (const Host& host : scenario.cluster.list_processes(site)) {
-    for (const std::string& other : scenario.cluster.list_sites()) {
-      const Host member = MemoryStore::get_member_host(other);
-      is_cut ? network.cut_link(host, member) : network.heal_link(host, member);
-      is_cut ? network.cut_link(member, host) : network.heal_link(member, host);
-    }
-  }
-}
 
 // Between the processes of two sites; the store keeps its majority.
 void set_process_cut(Scenario& scenario, const std::string& first_site, const std::string& second_site,
@@ -34,15 +23,6 @@ void set_city_isolation(Scenario& scenario, bool is_isolated) {
   for (const char* site : {"a", "b"}) {
     set_store_cut(scenario, site, is_isolated);
     set_process_cut(scenario, site, "c", is_isolated);
-  }
-}
-
-void require_commits(Scenario& scenario, Duration duration) {
-  Scheduler& scheduler = scenario.environment.get_scheduler();
-  for (const Duration end_time = scheduler.get_time() + duration; scheduler.get_time() < end_time;) {
-    if (!scenario.workload.wait_for_commit(500ms))
-      throw Violation("no commit: {}", scenario.cluster_operator.describe_status());
-    scenario.run_for(100ms);
   }
 }
 
@@ -185,6 +165,179 @@ TEST(WriteGrantMutationTest, StandbyThatWasStatedOffGrantsNothingAfterItsRestart
         set_city_isolation(scenario, false);
       },
       {.mutation = Mutation::kRestartedStandbyGrants}, "two primaries");
+}
+
+void restart_storage(Scenario& scenario, const std::string& site) {
+  scenario.cluster.stop_host({site});
+  scenario.run_for(200ms);
+  scenario.cluster.start_host({site});
+}
+
+TEST(WriteGrantTest, RestartedStandbyGrantsWithoutTheStore) {
+  check_scenario([](Scenario& scenario) {
+    scenario.workload.stop_clients();
+    settle_cluster(scenario);
+    scenario.cluster.get_store().start_outage(10s);
+    for (int restart = 0; restart < 2; ++restart) {
+      scenario.run_for(1200ms);
+      restart_storage(scenario, "b");
+      EXPECT_TRUE(scenario.workload.wait_for_commit(1500ms));
+    }
+    // The new instance has had no grant from the previous process.
+    scenario.cluster.stop_host({"a", {1}});
+    scenario.cluster.start_host({"a", {1}});
+    scenario.run_until_primary("a", 3s);
+  });
+}
+
+TEST(WriteGrantTest, CommitsResumeAfterARestartOfTheWholeStandby) {
+  check_scenario_with_expected_failure(
+      [](Scenario& scenario) {
+        scenario.workload.stop_clients();
+        settle_cluster(scenario);
+        scenario.cluster.get_store().start_outage(6s);
+        scenario.run_for(1200ms);
+        scenario.stop_site("b");
+        scenario.start_site("b");
+        scenario.run_for(300ms);
+        check_known_commit_gap(measure_commit_gap(scenario, 3s), 2s);
+      },
+      {});
+}
+
+// Between the instances of sites a and c. The announcements of records that waited for the link are lost.
+void set_instance_link_cut(Scenario& scenario, bool is_cut) {
+  Network& network = scenario.environment.get_network();
+  for (const Host& first : scenario.cluster.list_instances("a")) {
+    for (const Host& second : scenario.cluster.list_instances("c")) {
+      network.reset_connections(first, second);
+      is_cut ? network.cut_link(first, second) : network.heal_link(first, second);
+      is_cut ? network.cut_link(second, first) : network.heal_link(second, first);
+    }
+  }
+}
+
+// Site a can ask the agents of site c, but does not learn of its record.
+TEST(WriteGrantMutationTest, RestartedStandbyIsNotConfirmedAfterAPromotion) {
+  for (const bool restarts_instances : {false, true}) {
+    check_scenario_with_mutation(
+        [&](Scenario& scenario) {
+          scenario.workload.stop_clients();
+          settle_cluster(scenario);
+          scenario.cluster_operator.set_repair_percent(0);
+          set_city_isolation(scenario, true);
+          scenario.cluster.stop_host({"b"});
+          FailoverOptions options = kForcedOptions;
+          options.storage_off_sites = {"b"};
+          scenario.run_for(2s);
+          scenario.cluster_operator.start_failover("c", options);
+          scenario.run_until_primary("c");
+          scenario.run_for(1500ms);
+          for (const Host& host : scenario.cluster.list_instances("c")) {
+            if (!restarts_instances) break;
+            scenario.cluster.stop_host(host);
+            scenario.cluster.start_host(host);
+          }
+          scenario.run_until_primary("c");
+          set_instance_link_cut(scenario, false);
+          scenario.cluster.start_host({"b"});
+          forbid_second_primary(scenario, "c", 4s);
+          set_instance_link_cut(scenario, true);
+          set_city_isolation(scenario, false);
+          scenario.cluster_operator.set_repair_percent(100);
+        },
+        {.mutation = Mutation::kIgnorePromotionAge}, "two primaries");
+  }
+}
+
+SimulationOptions make_two_instance_options() {
+  return {.adjust_settings = [](ClusterSettings& settings) {
+    for (SiteTopology& site : settings.sites) site.instance_count = 2;
+  }};
+}
+
+void require_all_writable(Scenario& scenario, const std::string& site, Duration duration) {
+  const std::vector<Host> instances = scenario.cluster.list_instances(site);
+  const auto is_closed = [&](const Host& host) {
+    return scenario.workload.get_access_mode(host) != AccessMode::kReadWrite;
+  };
+  if (scenario.environment.get_scheduler().run_until(
+          [&] { return std::ranges::any_of(instances, is_closed); }, duration))
+    throw Violation("an instance is not writable: {}", scenario.cluster_operator.describe_status());
+}
+
+// Each case lists the instances of site a, and the processes of site b that they do not reach.
+TEST(WriteGrantTest, GrantsAreRelayedWithoutTheStore) {
+  using Cuts = std::vector<std::pair<uint32_t, uint32_t>>;
+  for (const Cuts& cuts :
+       {Cuts{{1, 0}, {1, 1}, {1, 2}}, Cuts{{1, 0}, {2, 0}}, Cuts{{1, 0}, {1, 1}, {1, 2}, {2, 0}}}) {
+    check_scenario(
+        [&](Scenario& scenario) {
+          scenario.workload.stop_clients();
+          settle_cluster(scenario);
+          Network& network = scenario.environment.get_network();
+          for (const auto& [source, destination] : cuts)
+            network.cut_link({"a", {source}}, {"b", {destination}});
+          scenario.run_for(1500ms);
+          scenario.cluster.get_store().start_outage(3s);
+          require_all_writable(scenario, "a", 2s);
+          require_commits(scenario, 1s);
+          for (const auto& [source, destination] : cuts)
+            network.heal_link({"a", {source}}, {"b", {destination}});
+        },
+        make_two_instance_options());
+  }
+}
+
+void add_standby_delay(Scenario& scenario, Duration delay) {
+  for (const Host& source : scenario.cluster.list_instances("a")) {
+    for (const Host& destination : scenario.cluster.list_processes("b"))
+      scenario.environment.get_network().get_link(source, destination).extra_delay += delay;
+  }
+}
+
+TEST(WriteGrantTest, GrantsAreExtendedWhenEveryLinkIsLate) {
+  check_scenario([](Scenario& scenario) {
+    scenario.workload.stop_clients();
+    settle_cluster(scenario);
+    add_standby_delay(scenario, 300ms);
+    scenario.run_for(2s);
+    scenario.cluster.get_store().start_outage(4s);
+    require_all_writable(scenario, "a", 2s);
+    EXPECT_TRUE(scenario.workload.wait_for_commit(1500ms));
+    add_standby_delay(scenario, -300ms);
+  });
+}
+
+// The delay ends, so that the last extended grant arrives with almost its whole duration.
+TEST(WriteGrantTest, PromotionWaitsForAnExtendedGrant) {
+  for (const bool restarts_standby : {false, true}) {
+    check_scenario([&](Scenario& scenario) {
+      scenario.workload.stop_clients();
+      settle_cluster(scenario);
+      set_city_isolation(scenario, true);
+      set_storage_link_cut(scenario, "b", false);
+      const auto add_response_delay = [&](Duration delay) {
+        for (const Host& host : scenario.cluster.list_instances("a"))
+          scenario.environment.get_network().get_link({"b"}, host).extra_delay += delay;
+      };
+      add_response_delay(700ms);
+      scenario.run_for(3s);
+      add_response_delay(-700ms);
+      scenario.run_for(710ms);
+      set_process_cut(scenario, "a", "b", true);
+      if (restarts_standby) {
+        scenario.cluster.stop_host({"b"});
+        scenario.cluster.start_host({"b"});
+      }
+      scenario.cluster_operator.start_failover("c", kForcedOptions);
+      forbid_second_primary(scenario, "c", 2s);
+      scenario.run_until_primary("c");
+      set_storage_link_cut(scenario, "b", true);
+      set_process_cut(scenario, "a", "b", false);
+      set_city_isolation(scenario, false);
+    });
+  }
 }
 
 TEST(WriteGrantMutationTest, IsolationTimeoutBoundsCommitsAndAllowsAForcedPromotion) {
