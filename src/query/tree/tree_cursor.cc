@@ -129,6 +129,8 @@ void TreeCursor::seek_leaf() {
 }
 
 void TreeCursor::open_bucket_window(const SearchKey& search) {
+  // A bucket is one child of its parent but has many windows, so the next plain leaf starts the count anew.
+  prefetched_leaf_count_ = next_leaf_prefetch_ = 0;
   size_t read_ahead_count = 0;
   if (finished_leaf_count_ >= next_window_prefetch_) {
     read_ahead_count = std::min(finished_leaf_count_, kMaxPrefetchCount);
