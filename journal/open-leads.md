@@ -11,7 +11,6 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | Commit path | Seen once: `no valid lease` on a healthy instance while the coordinator was paused repeatedly |
 | Commit path | Seen once in 11 runs: a one-row UPDATE waited 15 s behind a large transaction on other tables |
 | Snapshots | In one run with applier failures, 34 transactions got 72000 at an age of at least 5 s. Their age at the fault was not recorded. A standby instance that lacks storage for over 10 s during a promotion may lose its snapshots |
-| Snapshots | Seen once, with a cache of 16 MiB, saturated cores and power losses at other sites: scans of at most 30 s got 72000 on a standby without a fault. It did not recur without disk faults, before or after the [changes for cold pages](decisions/cold-page-traffic.md), which may still be its cause |
 | Apply | While the oldest list of changed pages is always due, `PageWriter::due_page_ids_` grows by 8 bytes per page and is never drained |
 | Network | `tcpi_delivery_rate` is the achieved rate, so small responses of storage stay compressed on a fast link, at about 9 µs per page. `tcpi_delivery_rate_app_limited` would tell |
 | Placement | In three runs at 60,000/s whose executor was not instance 1, the p99 was 19 to 34 ms instead of 8 to 13 |

@@ -2,11 +2,13 @@
 
 import signal
 
+import pytest
+
 from faults.disk_images import write_bulk_redo
 from faults.pause_points import PausePoint, PausePoints, pause_command
 from faults.site_damage import SETTINGS, create_marker_table, run_statement, wait_for_checkpoints
 from faults.test_copy_sources import get_site_status
-from harness import wait_until
+from harness import get_binary_path, wait_until
 
 
 def test_dump_keeps_its_redo_beyond_the_retention_limit(start_cluster):
@@ -20,8 +22,13 @@ def test_dump_keeps_its_redo_beyond_the_retention_limit(start_cluster):
     wait_until(lambda: get_site_status(cluster, "a")["retained_redo_bytes"] < 64 * 2**20, "recycled redo")
 
 
-def test_verify_compares_an_index_at_its_first_snapshot_after_all_pages_have_changed(start_cluster):
-    cluster = start_cluster(instance_count=1, settings=SETTINGS | {"cache_size": "8MiB"})
+@pytest.mark.parametrize("program", ["redoguard", "redoguard_faulty"])
+def test_verify_compares_an_index_at_its_first_snapshot_after_all_pages_have_changed(start_cluster, program):
+    cluster = start_cluster(
+        instance_count=1,
+        settings=SETTINGS | {"cache_size": "8MiB"},
+        environment={"REDOGUARD_BINARY": str(get_binary_path().with_name(program))},
+    )
     with cluster.connect() as connection:
         connection.execute("CREATE TABLE notes (row_id int PRIMARY KEY, author_id int, note text)")
         connection.execute("CREATE INDEX ON notes (author_id)")
