@@ -22,7 +22,6 @@ class CheckpointReader {
   [[nodiscard]] bool is_open_on(const StorageStatus& status) const;
   // See HoldClient. A backup does not call it, because the hold of its directory outlives the command.
   Future<Result<StorageStatus>> acquire_hold(HoldScope scope);
-  void release_hold() { hold_.reset(); }
 
   // The site reads the bytes for these three, and sends only the outcome. They fail with kCorruption if it
   // cannot deliver something that is in use. The first two end the selection of a checkpoint.

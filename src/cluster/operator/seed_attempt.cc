@@ -146,13 +146,6 @@ Task<Result<>> resume_seed(SiteCopy& copy) {
   co_return make_recycling_retryable(outcome);
 }
 
-// Unlike a reader's hold, that one is subject to the configured limit of the retained redo.
-bool is_held_by_coordinator(const StorageStatus& source, const Checkpoint& checkpoint) {
-  const RetentionHold* hold = source.find_hold(kSeedHoldOwner);
-  return hold != nullptr && hold->scn <= checkpoint.scn &&
-         std::ranges::equal(hold->offsets, checkpoint.starts, std::less_equal(), {}, &StreamPosition::offset);
-}
-
 struct ValueCopy {
   uint64_t total_size = 0;  // Includes what earlier attempts copied.
   bool is_finished = false;
@@ -196,7 +189,6 @@ Task<Result<>> copy_database(SiteCopy& copy) {
       check_time = now;
       const Result<SiteStatus> source = co_await fetch_valid_source(copy);
       if (!source) co_return get_outcome(source);
-      if (is_held_by_coordinator(source->storage, progress.checkpoint)) copy.reader->release_hold();
     }
     if (copy.options.on_progress)
       copy.options.on_progress(progress.next_page_id.value * kPageSize + progress.copied_segment_size,

@@ -19,8 +19,6 @@ Task<Result<std::string>> repeat_attempt(OperatorContext& context, std::string s
     const Error error = outcome.error();
     outcome = co_await context.wait_before_retry(error);
   }
-  // Releases the hold, because the wait for the standby may take long.
-  copy.reader.reset();
   if (outcome && (context.settings.is_dry_run || copy.options.is_automatic)) co_return copy.summary;
   if (outcome && copy.options.has_export_file && !copy.has_exported) {
     copy.summary += fmt::format(
@@ -28,6 +26,7 @@ Task<Result<std::string>> repeat_attempt(OperatorContext& context, std::string s
         "exported and removed them\n",
         copy.site);
   }
+  // copy.reader keeps its hold, because the site has yet to receive the redo since the copy began.
   if (outcome) outcome = co_await context.wait_for_standby(copy.site, copy.record, 24h);
   if (!outcome) co_return make_error(outcome.error().code, "{}{}", copy.summary, outcome.error().message);
   // The barrier is a position from before the wait, during which the primary has written more.

@@ -167,11 +167,10 @@ Task<Result<SiteStatus>> fetch_valid_source(const SiteCopy& copy) {
   if (source && !source->is_open_primary_of(copy.record))
     co_return make_error(ErrorCode::kUnavailable, "the primary changed during the copy");
   if (!source && source.error().code == ErrorCode::kNotFound) {
-    co_return make_error(
-        ErrorCode::kLimitExceeded,
-        "the primary recycled redo that site {} needs during the copy; free disk space, raise redo_retention "
-        "or repeat the command under less load",
-        copy.site);
+    co_return make_error(ErrorCode::kLimitExceeded,
+                         "the primary recycled redo that site {} needs during the copy; free disk space, "
+                         "or repeat the command under less load",
+                         copy.site);
   }
   co_return source;
 }

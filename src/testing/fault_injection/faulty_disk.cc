@@ -158,8 +158,8 @@ class FaultyDisk final : public Disk {
       spdlog::warn("lost page write: file={} offset={} size={}", name, request.offset, request.data.size());
       return complete({});
     }
-    // Reads do not see these writes. The storage service reads no range between its write and its flush, except
-    // in the version files, which it never flushes and deletes at a start.
+    // Reads do not see these writes. The storage service reads no range between its write and its flush,
+    // except in the version files, which it never flushes and deletes at a start.
     if (operation == kWrite && !name.starts_with("versions-") && may_defer_write(name)) {
       unsynced_writes_.emplace(name, std::move(request));
       return complete({});

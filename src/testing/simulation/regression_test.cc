@@ -517,36 +517,66 @@ TEST(RegressionTest, RetentionLimitLeavesAStandbyThatKeepsUpWithoutAGap) {
       {.adjust_settings = use_small_retention});
 }
 
+struct SlowSeedOutcome {
+  Result<std::string> result;
+  uint64_t remaining_size = 0;
+};
+
+// Seeds site c onto a slow disk, beside more redo than the retention limit. `on_copy` runs during the copy.
+SlowSeedOutcome run_slow_seed(Scenario& scenario, Duration timeout, const std::function<void()>& on_copy) {
+  // A deletion of pages would restart the seed, possibly after the load has ended.
+  scenario.cluster.stop_collectors();
+  scenario.cluster.get_store().disable_anomalies();
+  scenario.cluster_operator.set_repair_percent(0);
+  scenario.stop_site("c");
+  scenario.cluster.get_disk("c").restore_image({});
+  scenario.start_site("c");
+  scenario.run_load(1s);
+  scenario.cluster.get_disk("c").set_extra_latency(50ms);
+  OperatorClient client(scenario.cluster_operator.get_loop(), scenario.cluster.get_settings().sites,
+                        [&](EventLoop& loop) { return scenario.cluster.get_store().create_client(loop); },
+                        {.copy_batch_page_count = 1, .copy_progress_page_count = 1});
+  uint64_t remaining_size = 0;
+  std::optional<Result<std::string>> result;
+  client.seed_site("c",
+                   {.on_progress = [&](uint64_t copied_size,
+                                       uint64_t total_size) { remaining_size = total_size - copied_size; }},
+                   [&](const Result<std::string>& seed_result) { result = seed_result; });
+  scenario.run_load(2s);
+  on_copy();
+  const bool has_ended =
+      scenario.environment.get_scheduler().run_until([&] { return result.has_value(); }, timeout);
+  scenario.cluster.get_disk("c").set_extra_latency({});
+  scenario.workload.stop_clients();
+  scenario.cluster_operator.set_repair_percent(100);
+  if (!has_ended || !result) throw Violation("the seed has not ended: remaining_size={}", remaining_size);
+  return {*result, remaining_size};
+}
+
+TEST(RegressionTest, RetentionLimitDoesNotApplyToARunningSeed) {
+  check_scenario(
+      [](Scenario& scenario) {
+        const SlowSeedOutcome outcome = run_slow_seed(scenario, 30s, [&] {
+          scenario.run_for(2s);
+          scenario.cluster.get_disk("c").set_extra_latency({});
+        });
+        EXPECT_TRUE(outcome.result) << outcome.result.error().message;
+      },
+      {.adjust_settings = use_small_retention});
+}
+
 TEST(RegressionTest, SeedFailsBeforeTheEndOfItsCopyOnceItsRedoIsRecycled) {
   check_scenario(
       [](Scenario& scenario) {
-        // A deletion of pages would restart the seed, possibly after the load has ended.
-        scenario.cluster.stop_collectors();
-        scenario.cluster.get_store().disable_anomalies();
-        scenario.cluster_operator.set_repair_percent(0);
-        scenario.stop_site("c");
-        scenario.cluster.get_disk("c").restore_image({});
-        scenario.start_site("c");
-        scenario.run_load(1s);
-        scenario.cluster.get_disk("c").set_extra_latency(50ms);
-        OperatorClient client(
-            scenario.cluster_operator.get_loop(), scenario.cluster.get_settings().sites,
-            [&](EventLoop& loop) { return scenario.cluster.get_store().create_client(loop); },
-            {.copy_batch_page_count = 1, .copy_progress_page_count = 1});
-        uint64_t remaining_size = 0;
-        std::optional<std::string> message;
-        client.seed_site(
-            "c",
-            {.on_progress = [&](uint64_t copied_size,
-                                uint64_t total_size) { remaining_size = total_size - copied_size; }},
-            [&](const Result<std::string>& result) { message = result ? *result : result.error().message; });
-        scenario.run_load(2s);
-        ASSERT_TRUE(scenario.environment.get_scheduler().run_until([&] { return message.has_value(); }, 3s));
-        EXPECT_NE(message.value_or("").find("the primary recycled redo"), std::string::npos);
-        EXPECT_GT(remaining_size, 0);
-        scenario.cluster.get_disk("c").set_extra_latency({});
-        scenario.workload.stop_clients();
-        scenario.cluster_operator.set_repair_percent(100);
+        SimulatedDisk& disk = scenario.cluster.get_disk("a");
+        const SlowSeedOutcome outcome = run_slow_seed(scenario, 3s, [&] {
+          disk.set_capacity(disk.get_used_size() +
+                            scenario.cluster.get_settings().storage.reserved_disk_size);
+        });
+        disk.set_capacity(SimulatedDisk::kDefaultCapacity);
+        ASSERT_FALSE(outcome.result);
+        EXPECT_NE(outcome.result.error().message.find("the primary recycled redo"), std::string::npos);
+        EXPECT_GT(outcome.remaining_size, 0);
       },
       {.adjust_settings = use_small_retention});
 }
