@@ -3,7 +3,7 @@ install(TARGETS redoguard)
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
 install(FILES packaging/redoguard.toml packaging/alerts.yml packaging/dashboard.json
   DESTINATION ${CMAKE_INSTALL_DATADIR}/redoguard)
-install(DIRECTORY docs/ TYPE DOC)
+install(DIRECTORY docs TYPE DOC)
 install(DIRECTORY examples TYPE DOC PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY workloads TYPE DOC)
 install(FILES CHANGELOG.md TYPE DOC)
