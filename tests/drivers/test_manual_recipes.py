@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from drivers.clients import run_client
-from harness import REPOSITORY_DIRECTORY
+from harness import REPOSITORY_DIRECTORY, get_binary_path
 
 
 def read_code_block(page_name, marker):
@@ -77,3 +77,15 @@ def test_dump_and_restore(cluster, output_directory, marker):
     environment = {"SOURCE_URL": "postgresql://", "TARGET_URL": "postgresql://"}
     run_client(cluster, "bash", "-e", "-c", script, environment=environment)
     assert dump_database() == expected
+
+
+def test_user_migration(cluster):
+    text = (REPOSITORY_DIRECTORY / "docs" / "roles.md").read_text()
+    (arguments,) = re.findall(r"`redoguard (user migrate [^`]+)`", text)
+    cluster.run_command("user", "add", "clerk", "--rows-only", "--password-stdin", input_text="secret\n")
+    script = f"'{get_binary_path()}' {arguments.replace('NAME...', 'clerk')}"
+    run_client(cluster, "bash", "-o", "pipefail", "-c", script)
+    cluster.run_command("user", "remove", "clerk")
+    query = "SELECT pg_has_role('clerk', 'pg_write_all_data', 'member')"
+    credentials = {"PGUSER": "clerk", "PGPASSWORD": "secret"}
+    assert run_client(cluster, "psql", "-XAtc", query, environment=credentials).stdout == "t\n"
