@@ -27,7 +27,6 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | Backup | An increment still verifies all shared files of its directory. `verify` does not compare a reference's own checksum when its frame is intact, does not resume inside one table's indexes, and reads from the applier without throttling |
 | Membership | Seen on a starved machine, with 2 instances: they left and joined repeatedly (`a connection to another instance broke`), and nothing committed for about a minute |
 | Random keys | A large UPDATE, DELETE or COPY locks whole buckets. A damaged page of a bucket stops inserts once its section needs a merge. The rows export prints all rows of a bucket with one changed page. The simulator's trees are too small to form buckets |
-| Tests | With grants, `test_a_slow_member_stops_commits_for_less_than_two_seconds` needs no election, so no test with a real etcd covers maximum performance |
 
 ## Closed leads
 

@@ -32,10 +32,7 @@ def start_cluster_with_recycled_tables(start_cluster):
     write_bulk_redo(cluster, 70)
 
     def has_recycled_definitions():
-        result = cluster.run_command("redo", "dump", "--limit", 2, check=False)
-        # The awaited recycling can overtake a running dump.
-        assert result.returncode == 0 or "redo was recycled" in result.stderr, result.stderr
-        return result.returncode == 0 and "dropped_table" not in result.stdout
+        return "dropped_table" not in cluster.run_command("redo", "dump", "--limit", 2).stdout
 
     wait_until(has_recycled_definitions, "recycled redo")
     cluster.run_dev("kill", "c.1")

@@ -93,8 +93,11 @@ def test_failover_is_not_ready_while_it_would_need_a_slow_member(start_cluster):
 
 @pytest.mark.exclusive
 @pytest.mark.parametrize("round_trip", ["400ms", "700ms", "900ms"])
-def test_a_slow_member_stops_commits_for_less_than_two_seconds(start_cluster, round_trip):
+@pytest.mark.parametrize("needs_election", [False, True], ids=["grants", "election"])
+def test_a_slow_member_stops_commits_for_less_than_two_seconds(start_cluster, round_trip, needs_election):
     cluster = start_cluster(instance_count=1, settings={"automatic_failover": "false"})
+    if needs_election:  # No standby grants the write lease in this mode.
+        cluster.run_command("set-protection", "maximum-performance")
     wait_for_etcd_leader(cluster, "b")
     with cluster.connect("a.1") as connection:
         connection.execute("CREATE TABLE payments (payment_id bigint)")
