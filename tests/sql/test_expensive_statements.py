@@ -94,7 +94,7 @@ def test_errors_of_nested_handlers_count_as_memory(connection):
 
 
 def test_values_of_suspended_cursors_count_as_memory(connection):
-    values = ", ".join(f"octet_length(repeat('a', 16000000 - n - {index}))" for index in range(14))
+    values = ", ".join(f"octet_length(repeat(repeat('a', 4000), 4000 - n - {index}))" for index in range(14))
     connection.execute("BEGIN; CREATE TABLE cursor_rows AS SELECT generate_series(1, 3) AS n; COMMIT; BEGIN")
     with pytest.raises(psycopg.errors.OutOfMemory):
         for index in range(7):
