@@ -120,6 +120,7 @@ bool PrimaryWriter::has_origin_left(const WriterTransaction& transaction) const 
 void PrimaryWriter::change_membership() {
   view_ = input_.control.view;
   sliced_runner_.change_membership();
+  planning_runner_.abort_run();
   context_.transactions.visit_transactions([this](WriterTransaction& transaction) {
     if (has_origin_left(transaction))
       return end_transaction(transaction, CommitOutcome::kCancelled, kCancellationReason);
@@ -150,7 +151,8 @@ bool PrimaryWriter::run_transactions() {
     remaining_work_count -= std::min(remaining_work_count, short_runner_.run_batch(remaining_work_count));
     context_.committer.publish_results();
   }
-  return (has_credit() && sliced_runner_.run_slice()) || can_run_batch();
+  const bool has_planned = planning_runner_.run_slice();
+  return (has_credit() && sliced_runner_.run_slice()) || can_run_batch() || has_planned;
 }
 
 void PrimaryWriter::enforce_control(WriterTransaction& transaction) {
@@ -170,6 +172,8 @@ void PrimaryWriter::end_transaction(WriterTransaction& transaction, std::optiona
                                     ByteSpan reason) {
   if (transaction.state == ExecutionState::kAwaitingRowLock) return lock_waits_.end_wait(transaction);
   if (transaction.state == ExecutionState::kInSlicedRun) sliced_runner_.abort_run();
+  if (&transaction == context_.transactions.find_first(ExecutionState::kAwaitingPlans))
+    planning_runner_.abort_run();
   if (outcome) return context_.committer.answer_transaction(transaction, *outcome, reason);
   context_.committer.return_transaction(transaction, Disposition::kReturned);
 }

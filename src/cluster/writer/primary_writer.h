@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/writer/planning_run.h"
 #include "cluster/writer/row_lock_announcer.h"
 #include "cluster/writer/short_runner.h"
 #include "cluster/writer/sliced_runner.h"
@@ -61,6 +62,7 @@ class PrimaryWriter {
   RowLockAnnouncer lock_announcer_{context_};
   ShortRunner short_runner_;
   SlicedRunner sliced_runner_;
+  PlanningRunner planning_runner_{context_};
   std::shared_ptr<const SiteView> view_;
   PlacementVersion placement_version_;
   TimePoint next_expiry_time_;

@@ -4,6 +4,9 @@
 
 namespace redoguard {
 
+// A program reports at least this much work before it waits for a helper thread.
+inline constexpr size_t kInterruptionWorkCount = size_t{1} << 24;
+
 struct WriterSettings {
   // Owned pages, except those that transactions pin. Pages that the applier has not published may exceed it.
   uint64_t cache_size = 256 * kMebibyte;
@@ -17,6 +20,8 @@ struct WriterSettings {
   uint64_t max_unsliced_size = kMebibyte;
   size_t max_unsliced_work_count = 8192;
   size_t slice_work_count = 512;
+  // A short run that has ended with this much work gets a planning run, if it would wait for a sliced run.
+  size_t min_planning_work_count = kInterruptionWorkCount;
   // A sliced run with more than `max_undivided_size` bytes of new pages and annotation writes them ahead of
   // its record, in parts of about `record_part_size`.
   uint64_t max_undivided_size = 2 * kMebibyte;

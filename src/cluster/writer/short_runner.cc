@@ -74,7 +74,11 @@ void ShortRunner::run_transaction(WriterTransaction& transaction, std::optional<
   if (!run_.is_incomplete()) return lock_waits_.finish_run(transaction, run_, outcome, output_);
 
   run_.roll_back_changes();
-  if (run_.exceeds_work_limit()) {
+  if (run_.exceeds_work_limit() && needs_planning_run(transaction)) {
+    --transaction.remaining_planning_run_count;
+    context_.acquirer.release_pages(transaction);
+    context_.transactions.set_state(transaction, ExecutionState::kAwaitingPlans);
+  } else if (run_.exceeds_work_limit()) {
     queue_for_slices(transaction);
   } else if (run_.needs_locked_page()) {
     handle_locked_page(transaction);
@@ -88,6 +92,14 @@ void ShortRunner::run_transaction(WriterTransaction& transaction, std::optional<
   } else {
     context_.acquirer.request_pages(transaction, run_);
   }
+}
+
+// The transaction may be short once its plans are cached, and then need not wait for the sliced runs.
+bool ShortRunner::needs_planning_run(const WriterTransaction& transaction) const {
+  return run_.get_work_count() >= context_.settings.min_planning_work_count &&
+         transaction.remaining_planning_run_count > 0 && transaction.task.header.kind != TaskKind::kPointLookup &&
+         (context_.transactions.has_transactions(ExecutionState::kInSlicedRun) ||
+          context_.transactions.has_transactions(ExecutionState::kAwaitingSlicedRun));
 }
 
 // While the transaction waited for its missing pages, the next sliced run would lock the others again.

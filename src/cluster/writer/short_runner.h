@@ -26,6 +26,7 @@ class ShortRunner {
   [[nodiscard]] Batch take_ready_transactions();
   void prepare_batch(Batch& batch);
   void run_transaction(WriterTransaction& transaction, std::optional<size_t> prepared_index);
+  [[nodiscard]] bool needs_planning_run(const WriterTransaction& transaction) const;
   [[nodiscard]] bool needs_escalation(const WriterTransaction& transaction) const;
   void handle_locked_page(WriterTransaction& transaction);
   void wait_for_values(WriterTransaction& transaction);

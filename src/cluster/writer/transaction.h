@@ -27,6 +27,7 @@ struct WriterTransaction : TransactionNode {
     kAwaitingValues,
     kAwaitingUnlock,  // It needs a page that the sliced run has locked.
     kAwaitingRowLock,
+    kAwaitingPlans,  // The first of these has the planning run.
     kAwaitingSlicedRun,
     kInSlicedRun,
     kCount,
@@ -38,6 +39,8 @@ struct WriterTransaction : TransactionNode {
   bool uses_next_stream = false;  // Its next short run allocates from the stream after the own one.
   bool is_wait_marked = false;    // These two are for PageAcquirer::release_stalled_pins.
   uint8_t pin_release_count = 0;
+  uint8_t remaining_planning_run_count = 8;
+  uint8_t expired_run_count = 0;  // Of the sliced runs that had to be repeated for their parts.
   bool has_waited_for_sliced_run = false;
   bool is_escalated = false;  // It is short, and sliced only so that it keeps the pages that it has acquired.
   uint32_t run_count = 0;     // Of its short runs, or of its sliced ones.

@@ -86,6 +86,10 @@ class ProgramExecutor {
   // last prepare_batch, if only programs of that batch have run since.
   virtual ProgramOutcome execute_program(ByteSpan program, std::optional<size_t> batch_index,
                                          const RunContext& run, Bytes& output) = 0;
+  // Runs `program` only to cache its plans, and changes no lock. `run` may suspend like a sliced one, and its
+  // pages may be of different times. But it ends when the first page that it has read changes, so that page
+  // must change with all that a plan depends on.
+  virtual void prepare_plans(ByteSpan /*program*/, const RunContext& /*run*/) {}
   // Locks can change while a sliced run builds its record. This repeats their check for the last such run,
   // whose `outcome` has `should_commit`, and may replace both arguments. No other program may run until the
   // commit.

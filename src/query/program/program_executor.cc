@@ -91,6 +91,15 @@ class SqlProgramExecutor final : public ProgramExecutor {
     return {};
   }
 
+  // run_statements first reads the guard page.
+  void prepare_plans(ByteSpan encoded_program, const RunContext& run) override {
+    const std::optional<DecodedProgram> program = decode_program(encoded_program);
+    if (!program || program->header.lock_request.kind >= ProgramKind::kLockRows) return;
+    RunMeter meter(run.control);
+    RecordingPageAccess recorder(run, lock_table_, program->header.lock_request);
+    std::ignore = std::make_unique<ProgramRunner>(registry_)->run_statements(*program, run, recorder);
+  }
+
   void confirm_sliced_commit(ProgramOutcome& outcome, Bytes& output) override {
     if (const auto commit = std::move(pending_commit_)) commit->confirm_locks(lock_table_, outcome, output);
   }

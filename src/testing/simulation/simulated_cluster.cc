@@ -97,6 +97,8 @@ ClusterSettings ClusterSettings::draw_settings(Scheduler& scheduler, bool has_pr
   writer.slice_work_count = scheduler.draw_element({1, 32, 256});
   writer.max_undivided_size = scheduler.draw_element({0, 8191, 1 << 21});
   writer.record_part_size = scheduler.draw_element({1 << 13, 1 << 18});
+  // The workloads have no long plan, so half of the clusters start planning runs for other work.
+  if (writer.record_part_size == 1 << 13) writer.min_planning_work_count = 0;
 
   ShippingSettings& shipping = settings.instance.shipping;
   shipping.is_assistance_enabled = scheduler.draw_percent(50);
