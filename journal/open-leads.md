@@ -15,7 +15,6 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | Network | `tcpi_delivery_rate` is the achieved rate, so small responses of storage stay compressed on a fast link, at about 9 µs per page. `tcpi_delivery_rate_app_limited` would tell |
 | Placement | In three runs at 60,000/s whose executor was not instance 1, the p99 was 19 to 34 ms instead of 8 to 13 |
 | Schema changes | Seen once: after SIGTERM during the abort of an online change, its constraint stayed enforced for 18.5 s instead of about 15 s |
-| Commit path | A large transaction whose [parts expire](bugs/waiting-transaction-parts.md) in every run repeats until it is cancelled |
 | Placement | An instance that has missed the routes gets them only when it forwards a program, or with the next plan |
 | Row locks | Seen: after four consecutive 40001, the next transaction on that connection waited 5.2 s to reserve a row that another one had locked. It did so also with `NOWAIT`, and if it read only another table |
 | Functions | Seen: `DEFAULT current_user` for a parameter is refused with a message about a table definition |
@@ -26,7 +25,7 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | etcd | On saturated cores the leader can still move to the distant site. Once, with 700 ms links to the leader, commits stopped for 11 s because no election was requested |
 | Backup | An increment still verifies all shared files of its directory. `verify` does not compare a reference's own checksum when its frame is intact, does not resume inside one table's indexes, and reads from the applier without throttling |
 | Membership | Seen on a starved machine, with 2 instances: they left and joined repeatedly (`a connection to another instance broke`), and nothing committed for about a minute |
-| Random keys | A large UPDATE, DELETE or COPY locks whole buckets. A damaged page of a bucket stops inserts once its section needs a merge. The rows export prints all rows of a bucket with one changed page. The simulator's trees are too small to form buckets |
+| Random keys | A large UPDATE, a COPY of scattered keys and a DELETE that is not [prepared](decisions/prepared-deletes.md) lock whole buckets. A damaged page of a bucket stops inserts once its section needs a merge. The rows export prints all rows of a bucket with one changed page. The simulator's trees are too small to form buckets |
 
 ## Closed leads
 

@@ -20,7 +20,7 @@ The export had none of its 300,000 inserts. `rejoin` reported the recycled redo,
 The first replaces an expected failure of the same name, which gave the applier a sequence of records that the writer no longer makes.
 `LaggingAsynchronousStandbyDelaysNoRecovery` now always retains 256 MiB: in seed 7, site c lost its redo and was seeded instead of lagging.
 
-**Cost.** A record of 90 bytes for each 7 s of such a wait, and a second run in case 2. No counter limits those runs: a transaction that meets case 2 every time repeats until it is cancelled.
+**Cost.** A record of 90 bytes for each 7 s of such a wait, and a second run in case 2. The third run [writes no parts](parts-expire-in-every-run.md).
 
 | Rejected option | Objection |
 |---|---|

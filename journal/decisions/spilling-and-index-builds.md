@@ -70,7 +70,7 @@ Grouping 10 million generated rows into as many groups took 39 s, and the instan
 
 - **Joins that spill** should collect outer rows in batches, sort each batch by hash value, read the file in order, and restore the order of the batch. A filter in memory would also save the reads for absent keys.
 
-- **A DELETE still delays payments for its whole duration** if they insert into a plain leaf, or merge a row page, that it has locked. Two steps would shorten that:
+- **A DELETE still delayed payments for its whole duration** ([since fixed](prepared-deletes.md) in another way) if they insert into a plain leaf, or merge a row page, that it has locked. Two steps would shorten that:
   1. A run that has become incomplete should hold no locks. It needs private copies of the pages that it reads from then on, as hints have, and `SlicedRunner` must then unblock the waiting transactions.
      With that, it can collect all missing pages from the first one on, instead of waiting for one page in 16 under its locks.
   2. `RowWriter::delete_row` should queue its index entries in a `RowSorter`, and erase them in key order through `request_existing_rows`, before any statement can read them.

@@ -78,8 +78,41 @@ TEST_F(LargeTransactionTest, PaymentOnAPageOfALargeDeleteDoesNotWaitForIt) {
   finish_queries();
   ASSERT_EQ(get_result(delete_id)->outcome, CommitOutcome::kCommitted);
   ASSERT_EQ(get_result(payment_id)->outcome, CommitOutcome::kCommitted);
-  ASSERT_GT(get_result(payment_id)->scn, get_result(delete_id)->scn) << "the known issue is fixed";
-  GTEST_SKIP() << "expected failure: the payment on another row has waited for the DELETE";
+  EXPECT_LT(get_result(payment_id)->scn, get_result(delete_id)->scn);
+  expect_serial_results();
+}
+
+TEST_F(LargeTransactionTest, PaymentOnAPageOfALargeUpdateDoesNotWaitForIt) {
+  start_writers(1);
+  run_query(make_insert('t', 0, 20'000));
+  const TransactionId update_id = submit_query("UPDATE t SET b = 'archived' WHERE a > 0");
+  run_events(100);
+  ASSERT_FALSE(get_result(update_id));
+  const TransactionId payment_id = submit_query("UPDATE t SET b = 'paid' WHERE a = 0");
+  finish_queries();
+  ASSERT_EQ(get_result(update_id)->outcome, CommitOutcome::kCommitted);
+  ASSERT_EQ(get_result(payment_id)->outcome, CommitOutcome::kCommitted);
+  ASSERT_GT(get_result(payment_id)->scn, get_result(update_id)->scn) << "the known issue is fixed";
+  GTEST_SKIP() << "expected failure: the payment on another row has waited for the UPDATE";
+}
+
+TEST_F(LargeTransactionTest, ShortTransactionWithALongPlanDoesNotWaitForASlicedRun) {
+  start_with_rows(2);
+  const TransactionId large_id = submit_query(make_long_update(200));
+  run_events(100);
+  const std::string prefix(kLongPlanPrefix);
+  const TransactionId cancelled_id = submit_query(prefix + make_insert('u', 0, 1));
+  const TransactionId short_id = submit_query(prefix + make_insert('u', 1, 1));
+  while (!writers_[0].writer->get_context().transactions.has_transactions(ExecutionState::kAwaitingPlans) &&
+         !get_result(large_id))
+    run_event();
+  cancel_query(cancelled_id);
+  finish_queries();
+  EXPECT_EQ(get_result(cancelled_id)->outcome, CommitOutcome::kCancelled);
+  EXPECT_EQ(get_result(short_id)->outcome, CommitOutcome::kCommitted);
+  EXPECT_LT(get_result(short_id)->scn, get_result(large_id)->scn);
+  expect_pages_to_match_redo();
+  expect_serial_results();
 }
 
 TEST_F(LargeTransactionTest, SchemaChangeIsNotStarvedByLocalSlicedRuns) {
@@ -92,6 +125,23 @@ TEST_F(LargeTransactionTest, SchemaChangeBehindRemoteSlicedRunsBlocksNoThirdWrit
   start_with_rows(3);
   EXPECT_LE(count_commits_before_schema_change(1), 3);
   EXPECT_LT(max_short_latency_, 31ms);
+}
+
+TEST_F(LargeTransactionTest, LongSchemaChangeDelaysNoOtherTableOnAnotherWriter) {
+  start_with_rows(2);
+  const std::string short_query = "UPDATE u SET b = b || 'x'";
+  run_query(make_insert('u', 0, 1));
+  submit_query(short_query, 1);
+  finish_queries();
+  const TransactionId schema_id =
+      submit_query(make_long_update(1) + "CREATE TABLE v (a int);" + make_long_update(200));
+  run_events(300);
+  const TransactionId short_id = submit_query(short_query, 1);
+  finish_queries();
+  EXPECT_LT(get_result(short_id)->scn, get_result(schema_id)->scn);
+  submit_query("INSERT INTO v VALUES (1)", 1);
+  finish_queries();
+  expect_serial_results();
 }
 
 TEST_F(LargeTransactionTest, RemoteWaitersOutlastALongRun) {

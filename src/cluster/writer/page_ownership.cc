@@ -148,6 +148,12 @@ void PageOwnership::unpin_page(WriterPage& page) {
   queue_transfer(page);
 }
 
+void PageOwnership::end_retention(WriterPage& page) {
+  page.is_retained = false;
+  if (page.pin_count == 0 && !std::exchange(page.is_in_eviction_queue, true))
+    eviction_queue_.push_back(&page);
+}
+
 void PageOwnership::process_message(const RequestPage& message) {
   const OwnershipGeneration previous =
       std::exchange(directory_[message.page_id], {message.header.sender, message.generation});
@@ -320,7 +326,7 @@ void PageOwnership::evict_pages() {
         formatted_queue_.size() > kMaxFormattedCacheFraction * capacity_ ? formatted_queue_ : eviction_queue_;
     WriterPage* page = queue.front();
     queue.pop_front();
-    if (page->pin_count > 0) {
+    if (page->pin_count > 0 || page->is_retained) {
       page->is_in_eviction_queue = false;
       continue;
     }

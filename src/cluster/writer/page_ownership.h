@@ -29,7 +29,7 @@ class PageOwnership {
   PageOwnership(EventLoop& loop, std::string site, const WriterSettings& settings, MemberLinks& links,
                 Callbacks callbacks);
 
-  // Drops all pages, of which none may be pinned or awaited, and the directory.
+  // Drops all pages, of which none may be pinned, retained or awaited, and the directory.
   void change_membership(const SiteView& view);
   // All changes of earlier memberships are at or below `membership_scn`. Required before request_page.
   void set_applier_scns(Scn membership_scn, Scn published_scn) {
@@ -49,6 +49,7 @@ class PageOwnership {
   // Returns the page, possibly without content, if it is held or can be taken without a message.
   [[nodiscard]] WriterPage* claim_page(PageId page_id);
   void unpin_page(WriterPage& page);
+  void end_retention(WriterPage& page);
   // Sends the present version of an owned page as a hint, once it is accepted, to the instances that have
   // recently taken a page from this one. The others run no program on these pages.
   void publish_hint(PageId page_id);

@@ -92,6 +92,19 @@ TEST_F(RollbackPartTest, TransactionRunsAgainIfItsPartsHaveExpired) {
   expect_serial_results();
 }
 
+TEST_F(RollbackPartTest, TransactionWhosePartsExpireInEachRunCommitsWithoutParts) {
+  const TransactionId id = start_large_insert();
+  for (size_t part_count = 0; pending_count_ > 0 && list_rollbacks().size() < 4; run_event()) {
+    if (std::exchange(part_count, part_markers_.size()) != part_markers_.size())
+      advance_clock(kReferenceHorizon);
+  }
+  ASSERT_EQ(pending_count_, 0);
+  EXPECT_EQ(submissions_[id.number].result->outcome, CommitOutcome::kCommitted);
+  EXPECT_EQ(list_rollbacks().size(), 2);
+  EXPECT_EQ(exported_values_.size(), 3000);
+  expect_serial_results();
+}
+
 TEST_F(RollbackPartTest, CancellationWritesOne) {
   cancel_query(start_large_insert());
   finish_queries();

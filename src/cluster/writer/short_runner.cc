@@ -97,7 +97,8 @@ void ShortRunner::run_transaction(WriterTransaction& transaction, std::optional<
 // The transaction may be short once its plans are cached, and then need not wait for the sliced runs.
 bool ShortRunner::needs_planning_run(const WriterTransaction& transaction) const {
   return run_.get_work_count() >= context_.settings.min_planning_work_count &&
-         transaction.remaining_planning_run_count > 0 && transaction.task.header.kind != TaskKind::kPointLookup &&
+         transaction.remaining_planning_run_count > 0 &&
+         transaction.task.header.kind != TaskKind::kPointLookup &&
          (context_.transactions.has_transactions(ExecutionState::kInSlicedRun) ||
           context_.transactions.has_transactions(ExecutionState::kAwaitingSlicedRun));
 }

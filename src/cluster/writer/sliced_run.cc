@@ -22,6 +22,13 @@ constexpr uint64_t kMaxWithheldAnnotationSize = 4 * kKibibyte;
 // PartRetention ends kReferenceHorizon after the last part. Other threads can advance the clock between the
 // check of this age and the commit.
 constexpr uint64_t kMaxPartAge = kReferenceHorizon / 8 * 7;
+// The next run writes no parts, so that the transaction ends even if they would expire each time.
+constexpr uint8_t kMaxExpiredRunCount = 2;
+// A preparation makes the run longer, and so extends the locks that it already has.
+constexpr size_t kMaxPreparationLockCount = 256;
+constexpr uint32_t kMaxPreparationCount = 8;
+// The later runs of a transaction keep the pins of the earlier ones.
+constexpr uint32_t kMaxPreparingRunCount = 3;
 
 }  // namespace
 
@@ -104,7 +111,9 @@ void SlicedRun::check_disk_space(uint64_t record_size, uint64_t parts_size) {
 
 void SlicedRun::write_parts() {
   uint64_t unused_count = std::ranges::count_if(locked_pages_, &LockedPage::is_unused);
-  if (unused_count * kPageSize + annotation_size_ <= writer_.settings.max_undivided_size) return;
+  if (unused_count * kPageSize + annotation_size_ <= writer_.settings.max_undivided_size ||
+      transaction_.expired_run_count >= kMaxExpiredRunCount)
+    return;
   withhold_annotation();
   const uint64_t part_size = writer_.settings.record_part_size;
   const std::unique_ptr<Timer> poll_timer = loop_.create_timer(writer_.schedule_batch);
@@ -258,7 +267,8 @@ void SlicedRun::commit_changes(Scn scn, Bytes& frame) {
 void SlicedRun::roll_back_changes() { unlock_pages(); }
 
 void SlicedRun::unlock_pages() {
-  loop_.announce_bulk_work(memory_size_);
+  loop_.announce_bulk_work(memory_size_ + prepared_pages_.get_size());
+  prepared_pages_.release_pages();
   for (WriterPage* page : used_pages_) {
     page->lock = PageLock::kNone;
     writer_.ownership.unpin_page(*page);
@@ -279,16 +289,30 @@ WriterPage* SlicedRun::acquire_page(PageId page_id, bool needs_content) {
   }
   if (page == nullptr || page->state == WriterPage::State::kNotOwned) ++request_count_;
   if (is_incomplete() || should_collect_missing_pages()) {
-    // The next run starts with these pages pinned.
-    const bool has_room = missing_pages_.size() * kPageSize <= writer_.settings.max_run_memory_size / 4;
-    if (has_room && missing_page_index_.insert(page_id).second) record_missing_page(page_id);
+    collect_missing_page(page_id);
     return nullptr;
   }
+  return &wait_for_page(page_id);
+}
+
+// The next run starts with these pages pinned.
+void SlicedRun::collect_missing_page(PageId page_id) {
+  const bool has_room = missing_pages_.size() * kPageSize <= writer_.settings.max_run_memory_size / 4;
+  if (has_room && missing_page_index_.insert(page_id).second) record_missing_page(page_id);
+}
+
+WriterPage& SlicedRun::wait_for_page(PageId page_id) {
+  WriterPage& page = writer_.ownership.request_page(page_id);
+  if (page.is_readable()) {
+    ++page.pin_count;
+    return page;
+  }
   // Its arrival clears the flag and adds the pin.
-  awaited_page_ = &ownership.request_page(page_id);
-  awaited_page_->is_awaited_by_sliced_run = true;
-  while (awaited_page_->is_awaited_by_sliced_run) wait_for_event();
-  return std::exchange(awaited_page_, nullptr);
+  awaited_page_ = &page;
+  page.is_awaited_by_sliced_run = true;
+  while (page.is_awaited_by_sliced_run) wait_for_event();
+  awaited_page_ = nullptr;
+  return page;
 }
 
 bool SlicedRun::should_collect_missing_pages() const {
@@ -373,20 +397,20 @@ const Page* SlicedRun::read_hint(PageId page_id) {
   return hint;
 }
 
-Page& SlicedRun::provide_copy(LockedPage& locked) {
-  if (!locked.copy) {
-    locked.page->lock = PageLock::kWrite;
-    locked.copy = allocate_page();
-    memory_size_ += kPageSize;
-  }
+Page& SlicedRun::attach_copy(LockedPage& locked, std::shared_ptr<Page> copy) {
+  locked.page->lock = PageLock::kWrite;
+  locked.copy = std::move(copy);
+  memory_size_ += kPageSize;
   return *locked.copy;
 }
 
 const Page* SlicedRun::open_page_for_write(PageId page_id) {
   LockedPage* locked = lock_page(page_id, true);
   if (locked == nullptr) return nullptr;
-  if (!locked->copy) provide_copy(*locked) = *locked->page->content;
-  return locked->copy.get();
+  if (locked->copy) return locked->copy.get();
+  if (std::shared_ptr<Page> copy = prepared_pages_.take_copy(*locked->page))
+    return &attach_copy(*locked, std::move(copy));
+  return &(attach_copy(*locked, allocate_page()) = *locked->page->content);
 }
 
 const Page* SlicedRun::format_page(PageId page_id) {
@@ -396,7 +420,7 @@ const Page* SlicedRun::format_page(PageId page_id) {
   if (locked == nullptr) return nullptr;
   locked->is_unused = is_first_use && unused_page && unused_page->first == page_id;
   locked->withheld_size = unused_page ? unused_page->second : 0;
-  provide_copy(*locked) = {};
+  (locked->copy ? *locked->copy : attach_copy(*locked, allocate_page())) = {};
   if (!locked->writes.is_format()) ++new_page_count_;
   locked->writes.reset_ranges(true);
   locked->is_written = true;
@@ -480,7 +504,7 @@ bool SlicedRun::commit_separately(const Action& action) {
     short_run_.start_run(SIZE_MAX, nullptr);
     action(short_run_.get_context());
     const bool is_complete = !short_run_.is_incomplete();
-    WriterPage* page = nullptr;
+    bool has_acquired_pages = false;
     if (is_complete) {
       writer_.committer.commit_internal_run(short_run_);
       dependencies_.merge_from(short_run_.get_dependencies());
@@ -491,14 +515,65 @@ bool SlicedRun::commit_separately(const Action& action) {
       }
     } else {
       short_run_.roll_back_changes();
-      if (!short_run_.needs_locked_page()) page = acquire_page(short_run_.get_missing_pages().front(), true);
+      has_acquired_pages = !short_run_.needs_locked_page() && acquire_separate_pages();
     }
-    if (page == nullptr) {
-      for (WriterPage* pinned : std::exchange(separate_pins_, {})) writer_.ownership.unpin_page(*pinned);
-      return is_complete;
-    }
-    separate_pins_.push_back(page);
+    if (has_acquired_pages) continue;
+    release_separate_pins();
+    return is_complete;
   }
+}
+
+bool SlicedRun::acquire_separate_pages() {
+  // Other transactions use `short_run_` during a wait.
+  const std::vector page_ids(short_run_.get_missing_pages().begin(), short_run_.get_missing_pages().end());
+  if (is_incomplete()) {
+    collect_missing_page(page_ids.front());
+    return false;
+  }
+  for (const PageId page_id : page_ids) writer_.ownership.request_page(page_id);
+  for (const PageId page_id : page_ids) {
+    WriterPage& page = wait_for_page(page_id);
+    separate_pins_.push_back(&page);
+  }
+  return true;
+}
+
+void SlicedRun::release_separate_pins() {
+  for (WriterPage* page : std::exchange(separate_pins_, {})) writer_.ownership.unpin_page(*page);
+}
+
+bool SlicedRun::start_preparation() {
+  return !is_incomplete() && !transaction_.is_escalated && transaction_.run_count <= kMaxPreparingRunCount &&
+         locked_pages_.size() <= kMaxPreparationLockCount && ++preparation_count_ <= kMaxPreparationCount;
+}
+
+bool SlicedRun::read_committed_pages(Reader read) {
+  do {
+    short_run_.start_run(SIZE_MAX, nullptr);
+    read(short_run_.get_context());
+    short_run_.roll_back_changes();
+    for (WriterPage* page : short_run_.get_used_pages()) prepared_pages_.retain_page(*page);
+  } while (short_run_.is_incomplete() && acquire_separate_pages());
+  const bool is_complete = !short_run_.is_incomplete();
+  release_separate_pins();
+  count_work(short_run_.get_work_count());
+  return is_complete && prepared_pages_.get_size() <= writer_.settings.max_run_memory_size / 2;
+}
+
+void SlicedRun::prepare_copy(PageId page_id) {
+  if (prepared_pages_.get_size() <= writer_.settings.max_run_memory_size / 2)
+    prepared_pages_.prepare_copy(page_id);
+  count_work(kPageWorkCount);
+}
+
+bool SlicedRun::has_own_change(PageId page_id) const {
+  const LockedPage* locked = find_locked_page(page_id);
+  return locked != nullptr && locked->is_written;
+}
+
+void SlicedRun::finish_preparation() {
+  loop_.announce_bulk_work(prepared_pages_.get_size());
+  prepared_pages_.release_pages();
 }
 
 }  // namespace redoguard

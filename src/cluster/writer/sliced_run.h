@@ -6,9 +6,11 @@
 #include <deque>
 
 #include "cluster/writer/part_pacer.h"
+#include "cluster/writer/prepared_pages.h"
 #include "cluster/writer/short_run.h"
 #include "cluster/writer/writer_context.h"
 #include "common/fiber/generator.h"
+#include "common/protocol/unlocked_pages.h"
 
 namespace redoguard {
 
@@ -17,7 +19,7 @@ namespace redoguard {
 // nothing refers before that step may be installed earlier, by the parts of record_parts.h.
 //
 // Destruction unwinds the program and touches no page.
-class SlicedRun final : public WriterRun {
+class SlicedRun final : public WriterRun, public UnlockedPages {
  public:
   enum class Progress : uint8_t { kRunnable, kWaiting, kEnded };
 
@@ -78,6 +80,12 @@ class SlicedRun final : public WriterRun {
   void defer_action(std::optional<PageId> page_id, Action action) override;
   bool commit_separately(const Action& action) override;
 
+  [[nodiscard]] bool start_preparation() override;
+  [[nodiscard]] bool read_committed_pages(Reader read) override;
+  void prepare_copy(PageId page_id) override;
+  [[nodiscard]] bool has_own_change(PageId page_id) const override;
+  void finish_preparation() override;
+
  private:
   struct LockedPage {
     WriterPage* page = nullptr;
@@ -113,10 +121,16 @@ class SlicedRun final : public WriterRun {
   [[nodiscard]] CommitOutcome classify_value_failure(const Error& error) const;
   // Returns the page with one more pin, or nullptr after recording it as missing.
   WriterPage* acquire_page(PageId page_id, bool needs_content);
+  // Returns the readable page with one more pin.
+  WriterPage& wait_for_page(PageId page_id);
+  void collect_missing_page(PageId page_id);
+  // Adds the pages that `short_run_` has missed to separate_pins_. Returns false if this run is incomplete.
+  bool acquire_separate_pages();
+  void release_separate_pins();
   [[nodiscard]] bool should_collect_missing_pages() const;
   [[nodiscard]] LockedPage* find_locked_page(PageId page_id) const;
   LockedPage* lock_page(PageId page_id, bool needs_content);
-  Page& provide_copy(LockedPage& locked);
+  Page& attach_copy(LockedPage& locked, std::shared_ptr<Page> copy);
   void unlock_pages();
 
   WriterContext& writer_;
@@ -137,6 +151,8 @@ class SlicedRun final : public WriterRun {
   LockedPage* last_written_ = nullptr;
   // Copies, because other transactions change the pages in place.
   absl::flat_hash_map<PageId, std::unique_ptr<Page>> hints_;
+  PreparedPages prepared_pages_{writer_.ownership};
+  uint32_t preparation_count_ = 0;
 
   uint64_t memory_size_ = 0;   // Of locks, pages, copies and hints.
   uint64_t overlay_size_ = 0;  // From count_memory.

@@ -75,6 +75,7 @@ void SlicedRunner::finish_run() {
   }
   if (run_->prepare_record() != 0 && run_->have_parts_expired()) {
     // An export could lack the rows of those parts, so the next run writes them again.
+    ++transaction.expired_run_count;
     context_.extend_deadline(transaction);
     return abort_run();
   }

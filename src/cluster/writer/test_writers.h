@@ -21,13 +21,30 @@ inline constexpr std::string_view kReadAllQuery = "SELECT * FROM t; SELECT * FRO
 // Reads a stored value, which fails because the site has no storage service.
 inline constexpr std::string_view kReadValueProgram = "read value";
 
+// Starts a query that waits for a helper thread until prepare_plans has run it.
+inline constexpr std::string_view kLongPlanPrefix = "/* long plan */";
+
 // Any other program is a simple query, and its output is the rows of all its statements.
 class QueryExecutor final : public ProgramExecutor {
  public:
   ProgramOutcome execute_program(ByteSpan program, std::optional<size_t> /*batch_index*/,
-                                 const RunContext& run, Bytes& output) override try {
+                                 const RunContext& run, Bytes& output) override {
     if (program == kReadValueProgram) return {run.values.read_value({{.stream = 1}, 1}).has_value()};
-    sql::TestDatabase& runner = run.control.is_sliced() ? sliced_runner_ : runner_;
+    if (program.starts_with(kLongPlanPrefix) && !has_long_plan_)
+      run.control.count_work(kInterruptionWorkCount);
+    return run_query(run.control.is_sliced() ? sliced_runner_ : runner_, program, run, output);
+  }
+
+  void prepare_plans(ByteSpan program, const RunContext& run) override {
+    run.control.count_work(kInterruptionWorkCount);
+    Bytes output;
+    run_query(planning_runner_, program, run, output);
+    has_long_plan_ |= !run.control.is_incomplete();
+  }
+
+ private:
+  static ProgramOutcome run_query(sql::TestDatabase& runner, ByteSpan program, const RunContext& run,
+                                  Bytes& output) try {
     sql::ExecutionContext context;
     for (const sql::ParsedStatement& parsed : runner.parser.parse_simple_query(program)) {
       for (const std::string& row : runner.run_statement(parsed, {}, run, context)) output += row + '\n';
@@ -38,9 +55,10 @@ class QueryExecutor final : public ProgramExecutor {
     return {};
   }
 
- private:
   sql::TestDatabase runner_;
   sql::TestDatabase sliced_runner_;
+  sql::TestDatabase planning_runner_;
+  bool has_long_plan_ = false;
 };
 
 struct TestWriter {
@@ -255,7 +273,8 @@ class PrimaryWriterTest : public testing::Test {
       for (const auto& [page_id, stored_page] : stored_pages_) {
         const WriterPage* page = writer.writer->get_context().ownership.find_page(page_id);
         if (page == nullptr) continue;
-        EXPECT_TRUE(page->pin_count == 0 && page->lock == PageLock::kNone) << page_id.value;
+        EXPECT_TRUE(page->pin_count == 0 && page->lock == PageLock::kNone && !page->is_retained)
+            << page_id.value;
         EXPECT_TRUE(!page->is_readable() || get_object_bytes(*page->content) == get_object_bytes(stored_page))
             << page_id.value;
       }

@@ -24,7 +24,8 @@ struct alignas(64) WriterPage {
   PageLock lock = PageLock::kNone;
   bool is_hint = false;  // Keep `content` when the ownership moves on.
   bool is_referenced = false;
-  bool is_in_eviction_queue = true;  // False only while it is pinned.
+  bool is_in_eviction_queue = true;  // False only while it is pinned or retained.
+  bool is_retained = false;          // It is not evicted, but may move to another instance.
   bool is_in_transfer_queue = false;
   bool is_awaited_by_sliced_run = false;
   uint32_t pin_count = 0;

@@ -62,10 +62,7 @@ class BucketFlush {
       : run_(run), tree_(tree), key_(key), store_(run, tree) {}
 
   bool flush_head(const NodeEditor& head, BucketDirectory root, bool is_appending) {
-    root_ = std::move(root);
-    root_id_ = head.get_directory_id();
-    lower_fence_ = head.get_lower_fence();
-    store_.merge_node_rows(head, rows_);
+    take_head(head, std::move(root));
     std::vector<SortedRun>& sorted_runs = root_.sorted_runs;
     const auto small_runs = std::ranges::partition(
         sorted_runs, [](const SortedRun& sorted_run) { return sorted_run.pages.size() > 1; });
@@ -82,6 +79,11 @@ class BucketFlush {
     if (!rows_.empty())
       sorted_runs.push_back(store_.write_run(std::exchange(rows_, {}), kRootFilterBitsPerKey));
     return (root_.fits_into_page() || distribute_rows(is_appending)) && finish_buckets();
+  }
+
+  bool isolate_gap(const Node& head, BucketDirectory root) {
+    take_head(head, std::move(root));
+    return distribute_rows(true) && finish_buckets();
   }
 
   // Replaces `group` with one bucket, or with several if they are too large.
@@ -107,6 +109,13 @@ class BucketFlush {
   }
 
  private:
+  void take_head(const Node& head, BucketDirectory root) {
+    root_ = std::move(root);
+    root_id_ = head.get_directory_id();
+    lower_fence_ = head.get_lower_fence();
+    store_.merge_node_rows(head, rows_);
+  }
+
   std::optional<BucketDirectory> read_section(const PageLink& section) {
     if (section.page_id == PageId{}) return BucketDirectory();
     const std::optional<DirectoryPage> page = read_directory(run_, tree_, section.page_id);
@@ -288,6 +297,11 @@ bool flush_leaf(const RunContext& run, const TreeId& tree, const NodeEditor& lea
     BucketFlush(run, tree, key).flush_head(leaf, std::move(root), is_appending);
   }
   return group || is_head;
+}
+
+void isolate_bucket_gap(const RunContext& run, const TreeId& tree, const Node& head, ByteSpan key) {
+  if (const std::optional<DirectoryPage> root = read_directory(run, tree, head.get_directory_id()))
+    BucketFlush(run, tree, key).isolate_gap(head, root->decode_directory());
 }
 
 void remove_empty_row_page(const RunContext& run, const TreeId& tree, PageId page_id, ByteSpan key) {

@@ -13,6 +13,10 @@ namespace redoguard {
 [[nodiscard]] bool flush_leaf(const RunContext& run, const TreeId& tree, const NodeEditor& leaf, ByteSpan key,
                               size_t index);
 
+// Divides the bucket of `head`, so that an empty plain leaf covers the absent `key` and those up to the next
+// row.
+void isolate_bucket_gap(const RunContext& run, const TreeId& tree, const Node& head, ByteSpan key);
+
 // Frees the empty row page `page_id`, which covered `key`, and then its run, section and bucket if those are
 // empty too.
 void remove_empty_row_page(const RunContext& run, const TreeId& tree, PageId page_id, ByteSpan key);

@@ -261,6 +261,28 @@ TEST_F(BucketTest, IncreasingKeysLeaveTheirBucket) {
   EXPECT_GT(shape.plain_leaf_count, 1000);
 }
 
+TEST_F(BucketTest, AscendingBulkInsertLocksNoRowOfItsBucket) {
+  insert_random_rows(10'000, 400);
+  const TreeShape shape = check_tree();
+  pages_.get_settings().is_sliced = true;
+  run_transaction([&] { store_.prepare_bulk_insert(tree_, "4g", "6g"); });
+  EXPECT_EQ(check_tree().page_ids, shape.page_ids) << "scattered keys must divide no bucket";
+
+  for (const Bytes& prefix : {Bytes("+"), std::next(model_.begin(), 4000)->first, Bytes("g")}) {
+    run_transaction([&] {
+      RowPageCounter counter(pages_.get_context());
+      TreeStore store(counter.get_context());
+      store.prepare_bulk_insert(tree_, prefix + "-1000", prefix + "-1001");
+      for (int number = 1000; number < 3000; ++number) {
+        const Bytes key = fmt::format("{}-{}", prefix, number);
+        EXPECT_TRUE(store.insert_row(tree_, key, model_[key] = draw_value(400)));
+      }
+      EXPECT_EQ(counter.get_count() + counter.get_shared_page_count(), 0) << prefix;
+    });
+  }
+  check_tree();
+}
+
 TEST_F(BucketTest, LongSeparatorsAndNarrowRowsFitTheDirectories) {
   insert_random_rows(60'000, 0, 500);
   const Bytes prefix = "7" + Bytes(kMaxKeySize - 17, 'p');

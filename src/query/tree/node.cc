@@ -331,6 +331,25 @@ void NodeEditor::erase_entry(size_t index) {
   write_sizes(get_entry_count() - 1, get_heap_offset());
 }
 
+void NodeEditor::erase_entries(std::span<const uint16_t> indexes) {
+  const RecentSlots recent = get_recent_slots();
+  const size_t count = get_entry_count();
+  const size_t first_index = recent.count == 0 ? indexes[0] : std::min(indexes[0], recent.indexes[0]);
+  char slots[kPageBodySize];
+  char* end = slots;
+  auto next_erased = indexes.begin();
+  for (size_t index = first_index; index < count; ++index) {
+    if (next_erased != indexes.end() && *next_erased == index) {
+      ++next_erased;
+    } else {
+      end = std::copy_n(get_page().body + find_slot_offset(index), sizeof(Slot), end);
+    }
+  }
+  if (end != slots) pages_->write_bytes(page_id_, get_slot_offset(first_index), {slots, end});
+  if (recent.count != 0) write_field(*pages_, page_id_, offsetof(NodeHeader, recent_slots), uint16_t{0});
+  write_sizes(count - indexes.size(), get_heap_offset());
+}
+
 bool NodeEditor::insert_recent_slot(size_t index, Slot slot) {
   RecentSlots recent = get_recent_slots();
   if (get_level() != 0 || recent.count == recent.indexes.size() ||

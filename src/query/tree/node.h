@@ -225,6 +225,8 @@ class NodeEditor : public Node {
   // Like insert_entry at the end for each of `entries`, with one write of each range.
   void append_entries(std::span<const Entry> entries);
   void erase_entry(size_t index);
+  // `indexes` ascend strictly, and are not empty.
+  void erase_entries(std::span<const uint16_t> indexes);
   // Returns false, and changes nothing, if a longer value does not fit.
   [[nodiscard]] bool replace_value(size_t index, ByteSpan value);
   // Overwrites a part of a value, which starts at `old_bytes` in this page.

@@ -11,6 +11,7 @@
 #include "query/tree/page_allocator.h"
 #include "query/tree/restructuring.h"
 #include "query/tree/stored_value.h"
+#include "query/tree/tree_cursor.h"
 
 namespace redoguard {
 namespace {
@@ -32,6 +33,11 @@ bool overwrite_value(const RunContext& run, const TreeId& tree, NodeEditor& leaf
   if (stored_value.size() != 1 + value.size()) return false;
   leaf.write_differences(stored_value.data() + 1, value);
   return true;
+}
+
+void write_catalog_version_id(const RunContext& run, PageId guard_id, uint64_t stamp) {
+  if (run.pages.open_page_for_write(guard_id) != nullptr)
+    write_field(run.pages, guard_id, kCatalogVersionIdOffset, stamp);
 }
 
 // `value` is empty for a delete.
@@ -102,12 +108,19 @@ size_t TreeStore::append_rows(const TreeId& tree, std::span<const Entry> rows,
   return entries.size();
 }
 
-void TreeStore::prepare_bulk_insert(const TreeId& tree, ByteSpan key) {
+void TreeStore::prepare_bulk_insert(const TreeId& tree, ByteSpan key, ByteSpan second_key) {
   if (!run_->control.is_sliced() || key.size() > kMaxKeySize || run_->changes.is_new_page(tree.root)) return;
   invalidate_pointers();
   run_->control.commit_separately([&](const RunContext& current) {
     try {
       isolate_key_gap(current, tree, key);
+      if (second_key <= key || second_key.size() > kMaxKeySize || current.control.is_incomplete()) return;
+      const NodeLocation leaf = find_node(current, tree, {key});
+      if (leaf.page == nullptr || !Node(*leaf.page).is_bucket_head()) return;
+      TreeStore store(current);
+      if (!TreeCursor(store, tree, {Bytes(key), Bytes(second_key)}).advance_row() &&
+          !current.control.is_incomplete())
+        isolate_bucket_gap(current, tree, Node(*leaf.page), key);
     } catch (const TreeError&) {
       return;  // The insert itself reports the damage.
     }
@@ -184,10 +197,16 @@ std::optional<uint64_t> read_catalog_version_id(const RunContext& run) {
 
 void TreeStore::bump_catalog_version_id() {
   const uint64_t stamp = run_->control.generate_random() | 1;
-  for (StreamIndex stream = 0; stream < run_->stream_count; ++stream) {
-    if (run_->pages.open_page_for_write(get_guard_page(stream)) == nullptr) continue;
-    write_field(run_->pages, get_guard_page(stream), kCatalogVersionIdOffset, stamp);
-  }
+  write_catalog_version_id(*run_, get_guard_page(run_->stream), stamp);
+  // Every transaction of another instance needs its guard, so a sliced run takes those only at its end.
+  run_->control.defer_action(std::nullopt, [stamp](const RunContext& run) {
+    absl::InlinedVector<PageId, kMaxStreamCount> page_ids;
+    for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
+      if (stream != run.stream) page_ids.push_back(get_guard_page(stream));
+    }
+    run.pages.prefetch_pages(page_ids);
+    for (const PageId page_id : page_ids) write_catalog_version_id(run, page_id, stamp);
+  });
 }
 
 std::optional<TreeStore::RowPosition> TreeStore::locate_row(const TreeId& tree, ByteSpan key,

@@ -51,7 +51,8 @@ class TreeStore {
                                    absl::FunctionRef<bool(ByteSpan value)> is_allowed);
   // A hint that many rows will be inserted from `key` on. A sliced run then starts in a leaf of its own, so
   // that it does not lock the rows on either side, next to which other transactions may be inserting.
-  void prepare_bulk_insert(const TreeId& tree, ByteSpan key);
+  // It divides a bucket for that only if `second_key`, which may be empty, follows in the same gap.
+  void prepare_bulk_insert(const TreeId& tree, ByteSpan key, ByteSpan second_key);
   // Inserts or replaces. A value of unchanged size logs only the bytes that differ.
   void put_row(const TreeId& tree, ByteSpan key, ByteSpan value);
   // Like put_row for another encoding of an existing row. That is no change of data, so it has no RowChange.

@@ -4,6 +4,7 @@
 #include "query/sql/executor/hidden_changes.h"
 #include "query/sql/executor/operators.h"
 #include "query/sql/executor/partition_scan.h"
+#include "query/sql/executor/prepared_delete.h"
 #include "query/sql/executor/row_write_observer.h"
 #include "query/sql/executor/trigger_executor.h"
 #include "query/sql/planner/row_update.h"
@@ -63,7 +64,7 @@ bool is_bulk_insert(const InsertPlan& insert, const Table& table, ByteSpan encod
 }
 
 // Stores the rows of one statement, and emits RETURNING.
-class RowWriter {
+class RowWriter final : DeletedRowRecorder {
  public:
   // Gets a row whose new values, in ExecutionBuffers::new_row, are outside the bounds of its partition.
   using RowMover = std::function<void(RowWriter& writer, ByteSpan key)>;
@@ -224,6 +225,13 @@ class RowWriter {
     ++row_count_;
   }
 
+  // Returns false if the caller must scan the rows and delete each.
+  bool delete_prepared_rows(const ModifyPlan& modify) {
+    return changes_ == nullptr && hidden_changes_.empty() &&
+           find_hidden_changes(execution_, table_) == nullptr &&
+           try_prepared_delete(execution_, modify, *this);
+  }
+
   // Erases the loaded row, which another partition gets with the values `new_row`.
   void erase_moved_row(ByteSpan key, const Value* new_row) {
     if (!table_.referenced_columns.empty()) buffers_.references.record_parent_change(table_, row_, new_row);
@@ -285,14 +293,34 @@ class RowWriter {
     buffers_.old_entries.clear();
     for (const Index& index : table_.indexes)
       append_index_entry(table_, index, row_, key, buffers_.old_entries);
+    release_row(key);
+    buffers_.store.erase_row(table_.tree, key);
+    ByteSpan entries = buffers_.old_entries;
+    for (const Index& index : table_.indexes) erase_entry(index, take_index_entry(entries), key);
+  }
+
+  // Precedes the erasure of the row with `key` and ExecutionBuffers::row_value.
+  void release_row(ByteSpan key) {
     annotate_old_row(true);
     replace_values(buffers_.row_value, {});
-    buffers_.store.erase_row(table_.tree, key);
     execution_.record_row_lock(table_, key, LockStrength::kUpdate);
     if (!table_.key_columns.empty())
       execution_.record_unique_key(table_, table_.tree, key, UniqueKeyAccess::kErase);
-    ByteSpan entries = buffers_.old_entries;
-    for (const Index& index : table_.indexes) erase_entry(index, take_index_entry(entries), key);
+  }
+
+  void record_referenced_row(ByteSpan key, ByteSpan value) override {
+    load_row(key, value);
+    buffers_.references.record_change(table_, row_, nullptr);
+  }
+
+  void record_erased_row(ByteSpan key, ByteSpan value, ByteSpan index_entries) override {
+    buffers_.row_value = value;
+    release_row(key);
+    while (!index_entries.empty()) {
+      if (const IndexEntry entry = take_index_entry(index_entries); entry.is_unique_key())
+        execution_.record_unique_key(table_, entry.tree, entry.key, UniqueKeyAccess::kErase);
+    }
+    ++row_count_;
   }
 
   // Logs the loaded row if an export could not name it otherwise: SQL cannot select by a hidden key, and only
@@ -488,6 +516,24 @@ void read_copied_columns(Execution& execution, const InsertPlan& insert, ByteSpa
   }
 }
 
+// Empty unless `batch` has all key columns of a second row.
+Bytes find_second_copied_key(Execution& execution, const InsertPlan& insert, ByteSpan batch) try {
+  const Table& table = *insert.target.table;
+  const absl::Cleanup reset_line_number = [&execution] { execution.csv_line_number = {}; };
+  std::vector<Value> row(table.columns.size());
+  for (int count = 0; count < 2; ++count) {
+    if (batch.empty()) return {};
+    read_copied_columns(execution, insert, batch, row.data());
+  }
+  Bytes key;
+  if (std::ranges::none_of(table.key_columns, [&row](size_t index) { return row[index].is_null(); }))
+    encode_row_key(table, row.data(), key);
+  return key;
+} catch (const SqlError& error) {
+  if (error.code == sqlstate::kQueryCanceled) throw;
+  return {};  // The insert of that row reports it.
+}
+
 void evaluate_columns(Execution& execution, const InsertPlan& insert, size_t row_index, Value* row) {
   const std::vector<std::optional<Expression>>& values = insert.rows[row_index];
   for (size_t position = 0; position < values.size(); ++position) {
@@ -566,8 +612,12 @@ void insert_precomputed_rows(Execution& execution, const InsertPlan& insert, Byt
   std::vector<Entry>& entries = execution.buffers.row_entries;
   std::vector<ByteSpan>& index_entries = execution.buffers.row_index_entries;
   std::vector<ByteSpan> line_numbers;
-  if (ByteSpan input = rows; is_bulk_insert(insert, table, rows))
-    store.prepare_bulk_insert(table.tree, take_proposed_row(table, input).key);
+  if (ByteSpan input = rows; is_bulk_insert(insert, table, rows)) {
+    const ByteSpan first_key = take_proposed_row(table, input).key;
+    if (execution.reads_csv()) std::ignore = take_byte_string(input);
+    store.prepare_bulk_insert(table.tree, first_key,
+                              input.empty() ? ByteSpan() : take_proposed_row(table, input).key);
+  }
   for (size_t group_index = 0, next_request_index = 0; !rows.empty(); ++group_index) {
     group.clear();
     entries.clear();
@@ -875,10 +925,12 @@ uint64_t insert_all_rows(Execution& execution, const InsertPlan& insert, ByteSpa
   }
   RowWriter writer(execution, insert.target, sink);
   bool starts_bulk_insert = is_bulk_insert(insert, *insert.target.table, copy_batch);
+  const Bytes second_key =
+      starts_bulk_insert ? find_second_copied_key(execution, insert, copy_batch) : Bytes();
   return insert_with_error_context(execution, insert, writer, [&] {
     encode_proposed_rows(execution, insert, copy_batch, nullptr, [&](const ProposedRow& row) {
       if (std::exchange(starts_bulk_insert, false))
-        execution.buffers.store.prepare_bulk_insert(insert.target.table->tree, row.key);
+        execution.buffers.store.prepare_bulk_insert(insert.target.table->tree, row.key, second_key);
       writer.insert_row(insert, row);
     });
   });
@@ -901,7 +953,7 @@ uint64_t modify_all_rows(Execution& execution, const ModifyPlan& modify, RowSink
   } else if (modify.update && (modify.update->assigns_key ||
                                std::ranges::count(modify.update->indexes, modify.source.index) > 0)) {
     update_keys(execution, modify, writer);
-  } else {
+  } else if (modify.update || !writer.delete_prepared_rows(modify)) {
     scan_rows(execution, modify.source, [&](ByteSpan key) {
       if (modify.update) {
         writer.update_row(*modify.update, key);

@@ -1,57 +1,38 @@
-"""Stalls of docs/known-issues.md. Each lasts as long as its trigger, whatever the speed of the machine."""
+"""Small transactions beside a large one that never ends, whatever the speed of the machine."""
 
 import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import psycopg
-import pytest
-
 from faults.scenario import wait_for_writable_primary
 from harness import wait_until
-
-STALL_TIMEOUT = 4
-
-
-class StallFound(Exception):
-    pass
-
-
-pytestmark = pytest.mark.xfail(strict=True, raises=StallFound, reason="see docs/known-issues.md")
-
-
-def create_accounts(cluster):
-    wait_for_writable_primary(cluster, "a")
-    with cluster.connect("a.1") as connection:
-        connection.execute("CREATE TABLE accounts (id int PRIMARY KEY, balance bigint)")
-        connection.execute("INSERT INTO accounts VALUES (1, 0)")
-    wait_until(lambda: cluster.get_status()["sites"]["b"]["holds_all_commits"], "holds_all_commits on b")
 
 
 @contextlib.contextmanager
 def run_large_transaction(cluster, execute_statement):
-    """Yields a second connection, whose timeouts raise StallFound. Cancels the statement afterwards."""
+    """Yields a second connection, whose statements time out if they wait. Then cancels the statement."""
     with cluster.connect() as payer, cluster.connect() as connection, ThreadPoolExecutor(1) as executor:
-        payer.execute(f"SET statement_timeout = '{STALL_TIMEOUT}s'")
+        payer.execute("SET statement_timeout = '4s'")
         connection.execute("SET statement_timeout = '60s'")
         statement = executor.submit(execute_statement, connection)
         try:
             yield payer
-        except psycopg.errors.QueryCanceled as error:
-            raise StallFound(error) from error
+            assert not statement.done(), statement.exception()
         finally:
             wait_until(lambda: connection.cancel() or statement.done(), "the end of the large transaction")
 
 
 def test_first_call_of_a_long_function_does_not_wait_for_a_large_transaction(start_cluster):
     cluster = start_cluster(instance_count=1)
-    create_accounts(cluster)
+    wait_for_writable_primary(cluster, "a")
     function_names = [f"charge_fee_{index}" for index in range(3)]
     branches = "".join(
         f"WHEN {kind} THEN UPDATE accounts SET balance = balance - {kind} WHERE id = 1; "
         for kind in range(400)
     )
     with cluster.connect() as connection:
+        connection.execute("CREATE TABLE accounts (id int PRIMARY KEY, balance bigint)")
+        connection.execute("INSERT INTO accounts VALUES (1, 0)")
         for name in function_names:
             connection.execute(
                 f"CREATE FUNCTION {name}(kind int) RETURNS void LANGUAGE plpgsql "
@@ -95,3 +76,24 @@ def test_ascending_copy_locks_no_other_row_of_a_table_with_random_keys(start_clu
             time.sleep(1)
             for row_index in (gap_index - row_distance, gap_index + row_distance):
                 payer.execute("UPDATE payments SET amount = 1 WHERE id = %s", [row_index * key_distance])
+
+
+def test_payments_on_the_pages_of_a_large_delete_do_not_wait_for_it(start_cluster):
+    cluster = start_cluster(instance_count=1)
+    wait_for_writable_primary(cluster, "a")
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE payments (id int PRIMARY KEY, debtor int, cost int)")
+        connection.execute("CREATE INDEX ON payments (debtor)")
+        connection.execute(
+            "INSERT INTO payments SELECT i, i % 100, CASE WHEN i > 10000 THEN 8000000 ELSE 1 END "
+            "FROM generate_series(1, 60000) i"
+        )
+
+    def delete_rows(connection):  # The condition takes milliseconds for each row after the first 10,000.
+        connection.execute("DELETE FROM payments WHERE id > 1 AND md5(repeat('x', cost)) > ''")
+
+    with run_large_transaction(cluster, delete_rows) as payer:
+        for debtor in range(6):
+            time.sleep(0.5)
+            payer.execute("UPDATE payments SET debtor = %s WHERE id = 1", [debtor])
+            payer.execute("INSERT INTO payments VALUES (%s, %s, 1)", [-debtor, debtor])
