@@ -19,7 +19,7 @@ Verdicts: **corrected** in this review; **earlier**, already resolved; **open**,
 | 8 | Four sites need a witness, but the procedure adds none | Corrected |
 | 9 | Storage rereads addresses by itself, or only at a reload | Corrected (code). It polls the file |
 | 10 | Commits are refused without the standby, but a listed site replaces it | Corrected in the runbook; the README needs the same words |
-| 11 | Delete no file in the data directory, but delete exports | Corrected |
+| 11 | Delete no file in the data directory, but delete exports | Reconciled exports may be deleted; the runbook needs that exception |
 | 12 | `ca.key` is on no database machine, but the deployment leaves it on one | Corrected |
 | 13 | Each commit has its own SCN, but a pipelined group shares one | Corrected |
 | 14 | The changelog gives all units `Restart=on-failure` | False for etcd and backup (code). The changelog needs that correction |
