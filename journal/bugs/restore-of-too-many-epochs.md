@@ -6,6 +6,6 @@
 
 **Fix.** A base backup begins after 350 epochs. If none is complete after 700, the series ends with a reported gap, so it never covers an SCN that cannot be restored.
 
-**Cost.** One increment for each 350 role changes. A series that 0.7.0 has already archived beyond the limit stays as it is.
+**Cost.** One increment for each 350 role changes. A series that 0.7.0 has already archived beyond the limit still does not restore. `--verify` now fails for it: it builds the record for the last SCN that each base backup serves, and compares its size with the limit.
 
-**Test.** `EpochsAfterTheNewestBaseAreLimited`.
+**Tests.** `EpochsAfterTheNewestBaseAreLimited`, `VerificationFailsIfTheEpochsOfARestoreDoNotFitASiteRecord`.

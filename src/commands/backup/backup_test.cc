@@ -234,6 +234,33 @@ TEST_F(BackupTest, EpochsAfterTheNewestBaseAreLimited) {
   EXPECT_FALSE(nears_epoch_limit(get_series()));
 }
 
+TEST_F(BackupTest, VerificationFailsIfTheEpochsOfARestoreDoNotFitASiteRecord) {
+  const auto add_epochs = [&](int count, uint64_t frame_count) {
+    for (; count > 0; --count) {
+      record.configuration.cuts.push_back({record.configuration.epoch,
+                                           {make_position(frame_count)},
+                                           ScnVector::make_uniform({10 * frame_count}, 1)});
+      record.history.push_back({{.id = ++record.configuration.epoch.value, .target = "b"}});
+    }
+    add_epoch(frame_count);
+  };
+  const auto verify_backup = [&] { std::ignore = verify_directory(directory); };
+  add_base(1);
+  add_redo(2);
+  add_epochs(700, 2);
+  add_redo(3);
+  EXPECT_NO_THROW(verify_backup());
+  add_epochs(4000, 3);  // With one stream, more epochs fit than with eight.
+  EXPECT_NO_THROW(verify_backup());
+  add_redo(5);
+  EXPECT_THAT(verify_backup, ThrowsMessage<BackupError>(HasSubstr("SCN 50 cannot be restored")));
+  add_base(5);
+  EXPECT_THAT(verify_backup, ThrowsMessage<BackupError>(HasSubstr("SCN 49 cannot be restored")));
+  add_redo(9);
+  expire_backups(make_position(8).time);
+  EXPECT_NO_THROW(verify_backup());
+}
+
 TEST_F(BackupTest, RefusesALaterFormatVersion) {
   std::string content = read_small_file(path / "catalog-1").value();
   store_unaligned(&content[4], uint32_t{5});

@@ -8,6 +8,7 @@
 #include "commands/backup/file_checker.h"
 #include "commands/backup/intact_catalog.h"
 #include "commands/backup/page_scn_checker.h"
+#include "commands/backup/restore_plan.h"
 
 namespace redoguard::backup {
 namespace {
@@ -48,6 +49,15 @@ std::string verify_directory(const BackupDirectory& directory, const ProgressCal
       problems.push_back(damaged_files[number] = *damage);
     read_size += size;
     if (on_progress) on_progress(read_size, total_size);
+  }
+  for (const Series& series : catalog.series) {
+    if (const std::optional<Scn> scn = find_scn_with_oversized_record(catalog, series)) {
+      problems.push_back(
+          fmt::format("SCN {} cannot be restored, because too many epochs follow its base backup; take a new "
+                      "base backup, "
+                      "and let the older one expire",
+                      *scn));
+    }
   }
   if (!damaged_files.empty() || std::ranges::none_of(catalog.series, &Series::is_restorable_by_default))
     problems.push_back(describe_coverage(make_intact_catalog(directory, catalog, damaged_files)));

@@ -1,8 +1,12 @@
 #include "commands/backup/restore_plan.h"
 
+#include <ranges>
+
 #include "cluster/control/agent_settings.h"
 #include "cluster/control/branch_rules.h"
 #include "cluster/control/epoch_history.h"
+#include "cluster/storage/files/record_file.h"
+#include "cluster/storage/storage_settings.h"
 #include "commands/backup/archived_redo.h"
 #include "commands/backup/time_search.h"
 #include "common/base/checksum.h"
@@ -36,7 +40,42 @@ size_t count_replayed_epochs(const Series& series) {
                                [&](const EpochCut& cut) { return cut.get_last_scn() > scn; });
 }
 
+// For a target whose sites have the names of the original's.
+size_t get_restored_record_size(const RestorePlan& plan) {
+  const ClusterConfiguration original = plan.series.decode_record().configuration;
+  Config config;
+  config.initial_primary = original.primary_site;
+  config.initial_synchronous_standby = original.synchronous_site;
+  SiteStatus copy;
+  copy.storage.view.record.configuration = {.stream_count = original.stream_count,
+                                            .epoch = {plan.last_epoch.value + 1}};
+  copy.storage.checkpoint = plan.base.checkpoint;
+  copy.storage.streams.resize(original.stream_count);
+  for (StreamIndex stream = 0; stream < original.stream_count; ++stream)
+    copy.storage.streams[stream].tail = plan.series.streams[stream].tail;
+  const ClusterRecord record = make_restored_record(plan, config, copy, {});
+  const SiteRecord site_record{
+      .configuration = record.configuration,
+      .control_state = encode_control_value(SiteControlState{record, record.get_epoch_ids()})};
+  return encode_value(site_record).size();
+}
+
 }  // namespace
+
+std::optional<Scn> find_scn_with_oversized_record(const Catalog& catalog, const Series& series) {
+  // See ControlFile::get_max_site_record_size.
+  const uint64_t max_size = (StorageSettings().max_control_record_size - sizeof(storage::EnvelopeHeader)) / 2;
+  // The record is largest at the last SCN that each base backup serves.
+  std::vector<Scn> scns{series.last_scn};
+  for (const BaseBackup& base : series.bases | std::views::drop(1))
+    scns.push_back({base.get_first_scn().value - 1});
+  for (const Scn scn : scns) {
+    const BaseBackup* base = series.find_base(scn);
+    if (base != nullptr && get_restored_record_size(make_plan(catalog, series, *base, scn)) > max_size)
+      return scn;
+  }
+  return std::nullopt;
+}
 
 bool nears_epoch_limit(const Series& series) {
   return count_replayed_epochs(series) >= AgentSettings().max_epoch_count / 2;

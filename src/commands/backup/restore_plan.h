@@ -38,5 +38,7 @@ struct RestorePlan {
 // continued.
 [[nodiscard]] bool nears_epoch_limit(const Series& series);
 [[nodiscard]] bool exceeds_epoch_limit(const Series& series);
+// An SCN that `series` covers, but whose record would not fit. Release 0.7.0 has archived without that limit.
+[[nodiscard]] std::optional<Scn> find_scn_with_oversized_record(const Catalog& catalog, const Series& series);
 
 }  // namespace redoguard::backup
