@@ -309,6 +309,48 @@ TEST_F(ReservationRetryTest, RetryThatLosesToRowLocksReservesItsRowsAtBegin) {
   }
 }
 
+class AbandonedRetryTest : public RowLockTest {
+ protected:
+  // Each attempt starts with `query`, which reads account 1, and also updates account 2.
+  WireClient fail_four_attempts(const std::string& query) {
+    WireClient client = connect_client();
+    WireClient writer = connect_client();
+    // A write ignores the reservations of the attempts after this time.
+    writer.run_query("SET lock_timeout = 1");
+    for (int attempt = 0; attempt < 4; ++attempt) {
+      client.run_query("BEGIN; " + query);
+      EXPECT_EQ(run_until_lock_timeout(writer, format_increment(1)), kUpdated);
+      EXPECT_EQ(client.run_query(format_increment(2) + "; COMMIT"), "E(40001) Z(I)");
+    }
+    return client;
+  }
+  // A wait for the reservations of the failed attempts would take 5 s.
+  std::string run_without_long_wait(WireClient& client, const std::string& query) {
+    const auto start_time = std::chrono::steady_clock::now();
+    std::string responses = run_until_lock_timeout(client, query);
+    EXPECT_LT(std::chrono::steady_clock::now() - start_time, 4s);
+    return responses;
+  }
+};
+
+TEST_F(AbandonedRetryTest, OtherTransactionDoesNotWaitForTheRowsOfTheFailedOne) {
+  WireClient client = fail_four_attempts("SELECT current_user, balance FROM accounts WHERE id = 1");
+  const WireClient holder = lock_account(2);
+  EXPECT_THAT(run_without_long_wait(client, "BEGIN; SELECT count(*) FROM accounts WHERE id = 3"),
+              EndsWith("C(SELECT 1) Z(T)"));
+}
+
+TEST_F(AbandonedRetryTest, NoWaitDoesNotWaitForTheRowsOfTheFailedOne) {
+  const std::string locking_read = format_locking_read(3) + " NOWAIT";
+  WireClient client =
+      fail_four_attempts("SELECT current_user, balance FROM accounts WHERE id = 1; " + locking_read);
+  const WireClient holder = lock_account(2);
+  EXPECT_THAT(
+      run_without_long_wait(client, "BEGIN; SELECT current_user, balance FROM accounts WHERE id = 1; " +
+                                        format_locking_read(2) + " NOWAIT"),
+      EndsWith("E(55P03) Z(E)"));
+}
+
 TEST_F(RowLockTest, LockingReadLocksItsRowBeforeFlush) {
   WireClient holder = connect_client();
   holder.run_query("BEGIN; SELECT id FROM accounts");

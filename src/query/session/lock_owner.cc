@@ -117,8 +117,18 @@ bool LockOwner::should_reserve_rows(const sql::Statement& statement) const {
                              [&](const auto& conflicting) { return conflicting->text == statement.text; });
 }
 
+void LockOwner::record_retry_statement(const sql::Statement& statement, bool is_first) {
+  if (is_first) first_statement_hash_ = std::hash<std::string>()(statement.text);
+  avoids_lock_waits_ |= statement.avoids_lock_waits;
+}
+
+// A transaction that begins differently is probably no retry, and may not need the rows at all.
+Duration LockOwner::get_reservation_timeout() const {
+  return first_statement_hash_ == failed_statement_hash_ ? 0s : kMinReservationDuration;
+}
+
 std::optional<LockRequest> LockOwner::make_reservation_request(WallTime transaction_time) {
-  if (conflict_count_ < kConflictCountForLeafReservation || may_have_entry_ ||
+  if (conflict_count_ < kConflictCountForLeafReservation || may_have_entry_ || avoids_lock_waits_ ||
       (conflicting_leaves_.empty() && requested_row_keys_.empty()))
     return std::nullopt;
   LockRequest request = make_locking_read_request(transaction_time);
@@ -139,11 +149,13 @@ void LockOwner::record_conflict(WallTime transaction_time, TimePoint start_time,
   if (conflict_count_ % kMaxConflictCount == 0) {
     conflict_count_ = 0;
     first_attempt_time_ = transaction_time;
+    avoids_lock_waits_ = false;
     conflicting_statements_.clear();
     conflicting_leaves_.clear();
     requested_row_keys_.clear();
   }
   ++conflict_count_;
+  failed_statement_hash_ = first_statement_hash_;
   attempt_duration_ = TimePoint::clock::now() - start_time;
   if (statement && !should_reserve_rows(*statement)) conflicting_statements_.push_back(std::move(statement));
   for (const PageId leaf : leaves) add_distinct_key(conflicting_leaves_, leaf);

@@ -43,6 +43,12 @@ class LockOwner {
   [[nodiscard]] bool needs_confirmation() const;
 
   [[nodiscard]] bool should_reserve_rows(const sql::Statement& statement) const;
+  // Called before each statement.
+  void record_statement(const sql::Statement& statement, bool is_first) {
+    if (conflict_count_ > 0) record_retry_statement(statement, is_first);
+  }
+  // How long the first statement may wait for its reservations, or 0 for the usual limit.
+  [[nodiscard]] Duration get_reservation_timeout() const;
   // A locking read of what the transaction should reserve before its first statement, if anything.
   [[nodiscard]] std::optional<LockRequest> make_reservation_request(WallTime transaction_time);
   [[nodiscard]] bool should_record_rows() const;
@@ -55,6 +61,7 @@ class LockOwner {
 
  private:
   [[nodiscard]] Duration get_renewal_interval() const;
+  void record_retry_statement(const sql::Statement& statement, bool is_first);
   void forget_entry();
 
   SessionContext& context_;
@@ -72,10 +79,13 @@ class LockOwner {
   TimePoint confirmation_time_;
   std::optional<TimePoint> first_read_time_;  // When its first locking read was answered.
   bool has_new_conflict_ = false;
+  size_t first_statement_hash_ = 0;
 
   // Of the consecutive failures.
   uint32_t conflict_count_ = 0;
   WallTime first_attempt_time_{};
+  size_t failed_statement_hash_ = 0;  // The last attempt's `first_statement_hash_`.
+  bool avoids_lock_waits_ = false;    // In some statement of the later attempts.
   std::vector<std::shared_ptr<const sql::Statement>> conflicting_statements_;
   std::vector<PageId> conflicting_leaves_;
   std::vector<LockKey> requested_row_keys_;

@@ -8,6 +8,7 @@
 #include "query/program/program_submission.h"
 #include "query/program/service_program.h"
 #include "query/session/errors.h"
+#include "query/session/transaction.h"
 #include "query/session/transaction_snapshot.h"
 
 namespace redoguard {
@@ -207,9 +208,9 @@ bool ProgramSubmitter::reserve_for_retry(WallTime transaction_time) {
   std::optional<LockRequest> request = lock_owner_.make_reservation_request(transaction_time);
   if (!request) return false;
   ProgramBuilder empty_program(0);
-  return submit_locking_read(empty_program, transaction_time, context_.variables.get_values().lock_timeout,
-                             std::move(*request))
-      .has_value();
+  const Duration timeout = get_shorter_timeout(context_.variables.get_values().lock_timeout,
+                                               lock_owner_.get_reservation_timeout());
+  return submit_locking_read(empty_program, transaction_time, timeout, std::move(*request)).has_value();
 }
 
 CommitResult ProgramSubmitter::submit_lock_request(const LockRequest& request, const Bytes& arguments) {

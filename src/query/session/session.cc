@@ -202,7 +202,7 @@ void Session::run_query_statement(const sql::ParsedStatement& parsed, bool is_la
        (is_last && !ends_with_program(statement) && !choose_short_query(statement))) &&
       !coordinator_.stop_deferring())
     return;
-  coordinator_.begin_statement();
+  coordinator_.begin_statement(statement);
   transaction_.state.is_ending = is_committed_next;
   if (changes_portal_rows) start_bound_portals();
   LoggedStatement request{.statement = parsed.statement,
@@ -533,7 +533,7 @@ void Session::prepare_next_fetch(const Portal& portal) {
 
 void Session::start_portal(Portal& portal, uint64_t row_limit) {
   PreparedStatement& prepared = *portal.prepared;
-  coordinator_.begin_statement();
+  coordinator_.begin_statement(*prepared.statement);
   transaction_.admit_statement(*prepared.statement);
   if (!coordinator_.is_deferring()) coordinator_.prepare_snapshot();
   if (!coordinator_.is_deferring() &&

@@ -97,7 +97,7 @@ class TransactionCoordinator {
 
   // Called before a statement runs or is deferred; only the first one of a retry can wait. BEGIN must not,
   // because the statements that are pipelined behind a failed BEGIN would commit one by one.
-  void begin_statement();
+  void begin_statement(const sql::Statement& statement);
   // Ends a transaction of one round trip whose deferred steps have used up their statement_timeout.
   // Invalidates the current message.
   void check_shared_timeout();

@@ -314,13 +314,14 @@ void TransactionCoordinator::postpone_failure(uint64_t step_position, sql::SqlEr
   context_.reset_retry_deadline();
 }
 
-void TransactionCoordinator::begin_statement() {
+void TransactionCoordinator::begin_statement(const sql::Statement& statement) {
   if (pending_failure_ && pending_failure_->step_position == step_position_)
     throw sql::SqlError(pending_failure_->error);
   const TransactionState& state = transaction.state;
   const bool is_explicit = state.block == TransactionBlock::kExplicit;
   check_shared_timeout();
   confirm_row_locks();
+  lock_owner_.record_statement(statement, !state.has_statement);
   if (!(is_explicit || retry_count_ > 0) || state.is_read_only || state.has_statement ||
       has_postponed_commits()) {
     return;

@@ -76,6 +76,9 @@ Statement classify_row_statement(const Node& node) {
     // A view may call a function too, but only one without an effect.
     statement.may_call_function |=
         inner.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && may_be_stored_function(*inner.func_call);
+    statement.avoids_lock_waits |=
+        inner.node_case == PG_QUERY__NODE__NODE_LOCKING_CLAUSE &&
+        inner.locking_clause->wait_policy != PG_QUERY__LOCK_WAIT_POLICY__LockWaitBlock;
     if (inner.node_case != PG_QUERY__NODE__NODE_COMMON_TABLE_EXPR) return;
     const Statement item = classify_row_command(*inner.common_table_expr->ctequery);
     if (!item.is_write) return;

@@ -88,6 +88,7 @@ struct Statement {
   std::vector<TypeId> literal_types;
   bool is_write = false;           // It changes rows or tables.
   bool locks_rows = false;         // It has a locking clause, or returns rows that it may update or delete.
+  bool avoids_lock_waits = false;  // It has NOWAIT or SKIP LOCKED.
   bool may_call_function = false;  // It may call a stored function.
   bool is_explain = false;         // Its command tag has no row count.
   bool is_concurrent = false;      // CONCURRENTLY, which a transaction block refuses.
