@@ -11,9 +11,17 @@ namespace {
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kRetryInterval = 2s;
-// Commits may be waiting for this site, so a third site that is silent must cost little time.
-constexpr OperatorSettings kOperatorSettings{
-    .timeout = 2s, .status_timeout = 400ms, .max_status_timeout = 400ms, .poll_interval = 100ms};
+
+// Commits may be waiting for this site, so a third site that is silent must cost little time. But a slow
+// primary needs a longer timeout, so consecutive attempts cycle through several.
+OperatorSettings get_operator_settings(uint32_t failed_attempt_count) {
+  constexpr std::array<Duration, 4> kStatusTimeouts{400ms, 800ms, 1600ms, 3200ms};
+  const Duration status_timeout = kStatusTimeouts[failed_attempt_count % kStatusTimeouts.size()];
+  return {.timeout = 2s,
+          .status_timeout = status_timeout,
+          .max_status_timeout = status_timeout,
+          .poll_interval = 100ms};
+}
 
 }  // namespace
 
@@ -42,6 +50,7 @@ void AutomaticRejoiner::set_sites(std::vector<SiteTopology> sites) {
 }
 
 Task<> AutomaticRejoiner::run_monitor_loop() {
+  uint32_t failed_attempt_count = 0;
   while (true) {
     co_await timer_.wait_for(kPollInterval);
     const Result<SiteStatus> status =
@@ -60,7 +69,9 @@ Task<> AutomaticRejoiner::run_monitor_loop() {
       continue;
     }
     Result<std::string> outcome;
-    if (record && is_automatic_export_due(*record, site_, *status)) outcome = co_await rejoin_site();
+    if (record && is_automatic_export_due(*record, site_, *status))
+      outcome = co_await rejoin_site(get_operator_settings(failed_attempt_count));
+    failed_attempt_count = outcome ? 0 : failed_attempt_count + 1;
     if (outcome) {
       report_failure({});
     } else if (outcome.error().code == ErrorCode::kTimeout) {
@@ -74,8 +85,8 @@ Task<> AutomaticRejoiner::run_monitor_loop() {
   }
 }
 
-Task<Result<std::string>> AutomaticRejoiner::rejoin_site() {
-  OperatorClient client(loop_, sites_, create_store_, kOperatorSettings);
+Task<Result<std::string>> AutomaticRejoiner::rejoin_site(OperatorSettings settings) {
+  OperatorClient client(loop_, sites_, create_store_, settings);
   const Future<Result<std::string>> outcome;
   client.rejoin_site(site_, {.export_transactions = export_transactions_, .is_automatic = true},
                      [outcome](Result<std::string> result) { outcome.set_value(std::move(result)); });

@@ -23,7 +23,7 @@ class AutomaticRejoiner {
 
  private:
   Task<> run_monitor_loop();
-  Task<Result<std::string>> rejoin_site();
+  Task<Result<std::string>> rejoin_site(OperatorSettings settings);
   [[nodiscard]] Result<> export_void_transactions(const ClusterRecord& record, const SiteStatus& status);
   void report_failure(const std::string& failure);
 

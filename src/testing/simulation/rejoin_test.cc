@@ -78,6 +78,23 @@ TEST(RejoinTest, OldPrimaryExportsAndBecomesTheSynchronousStandby) {
   });
 }
 
+// On saturated cores the handshake and the response of each status request take as long.
+TEST(RejoinTest, OldPrimaryRejoinsAlthoughTheNewOneAnswersLate) {
+  check_without_repairs([](Scenario& scenario) {
+    depose_site_a(scenario);
+    run_until_standby(scenario, "c");
+    Link& link = scenario.environment.get_network().get_link({"b"}, {"a"});
+    link.extra_delay = 600ms;
+    scenario.start_site("a");
+    const auto is_standby = [&] {
+      const std::optional<SiteView> view = scenario.cluster.get_node({"a", {1}}).instance->get_view();
+      return view && view->record.role == SiteRole::kStandby;
+    };
+    EXPECT_TRUE(scenario.environment.get_scheduler().run_until(is_standby, 15s));
+    link.extra_delay = {};
+  });
+}
+
 TEST(RejoinTest, LaterFailoverDoesNotInheritTheExportFile) {
   check_without_repairs([](Scenario& scenario) {
     depose_site_a(scenario);
