@@ -66,11 +66,18 @@ void MemberLinks::maintain_links(TimePoint now) {
 // answers and stays silent is sending on a connection that drops everything.
 void MemberLinks::send_probe(InstanceId peer, Link& link) {
   link.probe_client.emplace(loop_, Address{site_, peer, service_});
-  link.probe_client->send_request(ProbePeer{get_member(instance_)}, kBrokenConnectionTimeout,
-                                  [&link](const Result<EmptyResponse>& response) {
-                                    if (!response) return link.probe_client.reset();
-                                    link.silence_at_probe_response = link.input_detector.get_silence();
-                                  });
+  const ProbePeer probe{get_member(instance_)};
+  const auto on_second_response = [&link](const Result<EmptyResponse>& response) {
+    if (!response) return link.probe_client.reset();
+    link.silence_at_probe_response = link.input_detector.get_silence();
+  };
+  // A starved peer can lose its core between the writes of its response and of its keepalive. Only a response
+  // from a later iteration shows that the keepalive has left.
+  const auto on_first_response = [&link, probe, on_second_response](const Result<EmptyResponse>& response) {
+    if (!response) return link.probe_client.reset();
+    link.probe_client->send_request(probe, kBrokenConnectionTimeout, on_second_response);
+  };
+  link.probe_client->send_request(probe, kBrokenConnectionTimeout, on_first_response);
 }
 
 MemberLinks::Link* MemberLinks::find_link(InstanceId instance) const {

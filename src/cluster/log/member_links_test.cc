@@ -60,6 +60,26 @@ TEST_F(MemberLinksTest, SlowConnectionSetupIsNoMessageLoss) {
   EXPECT_FALSE(member_.has_reported_loss);
 }
 
+TEST_F(MemberLinksTest, PauseBetweenTheProbeResponseAndTheKeepaliveIsNoMessageLoss) {
+  constexpr Duration kPause = 500ms;
+  scheduler_.run_for(100ms);
+  auto& peer_loop = dynamic_cast<SimulatedLoop&>(peer_.loop);
+  Network& network = environment_.get_network();
+  network.add_observer([&, has_paused = false](const Host&, const Host& destination,
+                                               const Message& message) mutable {
+    if (message.type != ProbePeer::kType || destination.instance != InstanceId{2} ||
+        std::exchange(has_paused, true))
+      return;
+    // The output of this iteration stops after the response.
+    peer_loop.stall_thread(kPause);
+  });
+  network.stall_service_connections({"a", {2}}, {"a", {1}}, Service::kLog, 2 * kPause);
+  peer_loop.stall_thread(kPause);
+  scheduler_.run_for(3 * kPause);
+  EXPECT_FALSE(member_.links.has_silent_peer());
+  EXPECT_FALSE(member_.has_reported_loss);
+}
+
 TEST_F(MemberLinksTest, SilenceBeyondTheSetupTimeoutIsMessageLoss) {
   delay_peer_connection(1h);
   scheduler_.run_for(kConnectionSetupTimeout + 1s);
