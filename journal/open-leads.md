@@ -16,7 +16,6 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | Placement | In three runs at 60,000/s whose executor was not instance 1, the p99 was 19 to 34 ms instead of 8 to 13 |
 | Schema changes | Seen once: after SIGTERM during the abort of an online change, its constraint stayed enforced for 18.5 s instead of about 15 s |
 | Placement | An instance that has missed the routes gets them only when it forwards a program, or with the next plan |
-| Row locks | Seen: after four consecutive 40001, the next transaction on that connection waited 5.2 s to reserve a row that another one had locked. It did so also with `NOWAIT`, and if it read only another table |
 | Functions | Seen: `DEFAULT current_user` for a parameter is refused with a message about a table definition |
 | Maximum availability | At a load average up to 377: a receiver crash during a large frame degraded a healthy standby in 3 of 10 runs. Seen once each: a stalled apply worker took 2.9 s to degrade, and a stalled `storage-pages` loop never did |
 | etcd | In 1 of 3 runs with two witnesses, site c down and a slow leader, commits stopped for at least 7.8 s |
@@ -24,7 +23,6 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | Exports | The export of one 2.3 GiB transaction took 10 GiB of memory, and automatic exports run inside storage |
 | etcd | On saturated cores the leader can still move to the distant site. Once, with 700 ms links to the leader, commits stopped for 11 s because no election was requested |
 | Backup | An increment still verifies all shared files of its directory. `verify` does not compare a reference's own checksum when its frame is intact, does not resume inside one table's indexes, and reads from the applier without throttling |
-| Membership | Seen on a starved machine, with 2 instances: they left and joined repeatedly (`a connection to another instance broke`), and nothing committed for about a minute |
 | Random keys | A large UPDATE, a COPY of scattered keys and a DELETE that is not [prepared](decisions/prepared-deletes.md) lock whole buckets. A damaged page of a bucket stops inserts once its section needs a merge. The rows export prints all rows of a bucket with one changed page. The simulator's trees are too small to form buckets |
 
 ## Closed leads

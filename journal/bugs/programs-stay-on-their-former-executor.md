@@ -39,3 +39,4 @@ An executor now sends its routes to an origin whose programs carry an older vers
 
 **What remains.** In 5 of 32 runs on one core, a few payments of the overload took 5 to 8 s, three times without a change of the routes; that was not traced. The planner also moves the executor when a load starts, probably because the benchmark's
 heartbeat is then the largest group, and on a slow core each move costs seconds. With 16 busy loops, one of about 20 closed loops had not ended after 118 s, with repeated expiries of the write lease. The harness's timeout is 120 s.
+Both were traced later: [the slow payments](starved-executor-loses-its-programs.md) and [the closed loop](slow-starts-of-load-generators.md).

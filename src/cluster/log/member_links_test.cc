@@ -65,14 +65,14 @@ TEST_F(MemberLinksTest, PauseBetweenTheProbeResponseAndTheKeepaliveIsNoMessageLo
   scheduler_.run_for(100ms);
   auto& peer_loop = dynamic_cast<SimulatedLoop&>(peer_.loop);
   Network& network = environment_.get_network();
-  network.add_observer([&, has_paused = false](const Host&, const Host& destination,
-                                               const Message& message) mutable {
-    if (message.type != ProbePeer::kType || destination.instance != InstanceId{2} ||
-        std::exchange(has_paused, true))
-      return;
-    // The output of this iteration stops after the response.
-    peer_loop.stall_thread(kPause);
-  });
+  network.add_observer(
+      [&, has_paused = false](const Host&, const Host& destination, const Message& message) mutable {
+        if (message.type != ProbePeer::kType || destination.instance != InstanceId{2} ||
+            std::exchange(has_paused, true))
+          return;
+        // The output of this iteration stops after the response.
+        peer_loop.stall_thread(kPause);
+      });
   network.stall_service_connections({"a", {2}}, {"a", {1}}, Service::kLog, 2 * kPause);
   peer_loop.stall_thread(kPause);
   scheduler_.run_for(3 * kPause);

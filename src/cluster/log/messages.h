@@ -18,6 +18,9 @@ struct PeerState {
   std::optional<WallTime> leased_time;  // Of the sender's last group commit, if it held the write lease then.
   std::array<RedoOffset, kMaxStreamCount> durable_offsets{};  // Of the streams that the sender writes.
   Duration standby_delay{};  // The sender's shortest recent round trip to the synchronous standby.
+  bool is_starved = false;   // The sender's loop has recently run late, so `standby_delay` says little.
+  // It holds the write lease, or is starved and will probably have it again in a moment.
+  bool expects_lease = false;
 };
 
 // To the coordinator.

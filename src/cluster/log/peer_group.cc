@@ -1,6 +1,16 @@
 #include "cluster/log/peer_group.h"
 
+#include "common/protocol/failure_timing.h"
+
 namespace redoguard {
+namespace {
+
+// Three times the interval of an idle log.
+constexpr Duration kMaxTickInterval = 75ms;
+// After a later tick, the loop counts as starved for this long.
+constexpr Duration kStarvationDuration = 2s;
+
+}  // namespace
 
 void PeerGroup::reset_states() {
   own_state_.is_ready = false;
@@ -42,7 +52,13 @@ void PeerGroup::send_state(InstanceId instance) {
 WallTime PeerGroup::update_leased_time(TimePoint write_lease_deadline) {
   // The lease is checked last, because the process may pause between the two readings.
   own_state_.leased_time = loop_.get_wall_time();
-  if (loop_.get_time() < write_lease_deadline) return *own_state_.leased_time;
+  const TimePoint now = loop_.get_time();
+  detect_starvation(now);
+  // Another executor would compete with this one for the hot pages, which costs more than a lapse.
+  own_state_.expects_lease =
+      now < write_lease_deadline || (own_state_.is_starved && write_lease_deadline != TimePoint{} &&
+                                     now - write_lease_deadline < failure_timing::kOutageTimeout);
+  if (now < write_lease_deadline) return *own_state_.leased_time;
   own_state_.leased_time.reset();
   WallTime leased_time;
   for (const Peer& peer : peers_)
@@ -50,17 +66,26 @@ WallTime PeerGroup::update_leased_time(TimePoint write_lease_deadline) {
   return leased_time;
 }
 
+void PeerGroup::detect_starvation(TimePoint now) {
+  if (now - tick_time_ > kMaxTickInterval) starvation_end_time_ = now + kStarvationDuration;
+  own_state_.is_starved = now < starvation_end_time_;
+}
+
 void PeerGroup::update_late_instances(Duration standby_delay, TimePoint now) {
   // The minimum of a period ignores jitter, and a stall that delays single probes.
   constexpr Duration kDelayPeriod = 250ms;
   constexpr Duration kLateMargin = 100ms;
+  detect_starvation(now);
+  tick_time_ = now;
   min_standby_delay_ = std::min(min_standby_delay_, standby_delay);
   own_state_.standby_delay = std::min(own_state_.standby_delay, standby_delay);
   if (now >= delay_period_end_) {
     delay_period_end_ = now + kDelayPeriod;
     own_state_.standby_delay = std::exchange(min_standby_delay_, standby_delay);
   }
-  const InstanceList instances = list_available_instances();
+  InstanceList instances = list_available_instances();
+  const auto is_starved = [this](InstanceId instance) { return get_state(instance).is_starved; };
+  instances.erase(std::remove_if(instances.begin(), instances.end(), is_starved), instances.end());
   Duration min_delay = Duration::max();
   for (const InstanceId instance : instances)
     min_delay = std::min(min_delay, get_state(instance).standby_delay);
@@ -98,7 +123,7 @@ PeerGroup::InstanceList PeerGroup::list_available_instances() const {
   InstanceList instances;
   for (InstanceId instance{1}; instance.value <= links_.get_stream_writers().size(); ++instance.value) {
     const PeerState& state = get_state(instance);
-    if (state.is_ready && !state.is_draining && state.leased_time) instances.push_back(instance);
+    if (state.is_ready && !state.is_draining && state.expects_lease) instances.push_back(instance);
   }
   // The writer beside the applier has a fifth of the cache.
   if (!instances.empty() && instances.front() == links_.get_applier())

@@ -58,6 +58,7 @@ class PeerGroup {
 
   [[nodiscard]] const PeerState& get_state(InstanceId instance) const;
   void send_state(InstanceId instance);
+  void detect_starvation(TimePoint now);
 
   EventLoop& loop_;
   MemberLinks& links_;
@@ -67,6 +68,8 @@ class PeerGroup {
   Duration min_standby_delay_{};  // In the period that ends at delay_period_end_.
   TimePoint delay_period_end_;
   InstanceList late_instances_;
+  TimePoint tick_time_ = loop_.get_time();
+  TimePoint starvation_end_time_;
 };
 
 }  // namespace redoguard

@@ -488,6 +488,56 @@ TEST(CommitPathTest, LateOriginDelaysOnlyItsOwnPayments) {
       {.adjust_settings = use_forwarding});
 }
 
+// A second executor would compete with it for the pages of the payments.
+void check_starved_executor(const std::function<void(Scenario&, ConflictingPayments&)>& starve_executor) {
+  check_scenario(
+      [&](Scenario& scenario) {
+        ConflictingPayments payments(scenario);
+        const auto has_other_executor = std::make_shared<bool>();
+        scenario.environment.get_network().add_observer(
+            [has_other_executor](const Host&, const Host& destination, const Message& message) {
+              *has_other_executor |=
+                  message.type == ForwardedPrograms::kType && destination != kExecutor &&
+                  decode_value<ForwardedPrograms>(message.header).value().headers.front().values.has_value();
+            });
+        starve_executor(scenario, payments);
+        EXPECT_FALSE(*has_other_executor);
+      },
+      {.adjust_settings = use_forwarding});
+}
+
+TEST(CommitPathTest, StarvedExecutorKeepsItsProgramsDuringLapsesOfItsLease) {
+  check_starved_executor([](Scenario& scenario, ConflictingPayments& payments) {
+    Network& network = scenario.environment.get_network();
+    // It then has only grants, which each pause outlasts.
+    for (const std::string& site : scenario.cluster.list_sites())
+      network.cut_link(kExecutor, MemoryStore::get_member_host(site));
+    for (int index = 0; index < 7; ++index) {
+      stall_loop(scenario, kExecutor, "log", 250ms);
+      stall_loop(scenario, kExecutor, "agent", 270ms);
+      payments.submit_payments(300ms);
+    }
+    for (const std::string& site : scenario.cluster.list_sites())
+      network.heal_link(kExecutor, MemoryStore::get_member_host(site));
+  });
+}
+
+TEST(CommitPathTest, StarvedExecutorDoesNotCountAsLate) {
+  check_starved_executor([](Scenario& scenario, ConflictingPayments& payments) {
+    // The delay alone is below the margin of a late instance, but each probe now takes two pauses.
+    const auto set_delay = [&](Duration delay) {
+      for (const Host& host : scenario.cluster.list_processes("b"))
+        scenario.environment.get_network().get_link(kExecutor, host).extra_delay = delay;
+    };
+    set_delay(85ms);
+    for (int index = 0; index < 20; ++index) {
+      stall_loop(scenario, kExecutor, "log", 79ms);
+      payments.submit_payments(80ms);
+    }
+    set_delay({});
+  });
+}
+
 TEST(CommitPathTest, PaymentWaitsForTheProtectionOfItsValues) {
   check_scenario(
       [](Scenario& scenario) {
