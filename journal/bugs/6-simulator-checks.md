@@ -39,3 +39,14 @@ The first table was checked against the code again, and holds. The two weakened 
 `test_seed_replaces_a_frame_that_the_other_sites_have_recycled`.
 
 Three expressions drew two random numbers in an unspecified order, so GCC and Clang could run different histories. They now draw in sequence.
+
+## Checks that 0.7.0 had weakened
+
+A third review by a model listed them. The two process tests are included.
+
+| Had become | Now | What the strict check found |
+|---|---|---|
+| `LaggingAsynchronousStandbyDelaysNoRecovery` had a fixed retention and no repairs | That form stays, because its standby lags in every seed. `LaggingAsynchronousStandbyWithRepairsDelaysNoRecovery` is the earlier one | Nothing |
+| 15 of the 150 fixed seeds stepped the clocks throughout, which [widens the check of lags](../decisions/wall-clock-steps.md) | 166 seeds run, so 150 have no such steps. The wider excuse stays for the others, because the product documents that error | Nothing |
+| `test_export_contents.py` repeated a dump that recycling had overtaken | Any failed dump fails the test | Nothing in 30 runs |
+| Grants met the limit of 2 s in `test_slow_etcd.py` without an election | Each round trip also runs under maximum performance, which has no grants | Nothing in 30 runs |

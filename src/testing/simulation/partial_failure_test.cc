@@ -138,8 +138,10 @@ TEST(PartialFailureTest, OnlyInstanceStaysAMemberWhileItsWriterStalls) {
 }
 
 // Random faults rarely leave such a backlog for the progress check.
-TEST(PartialFailureTest, LaggingAsynchronousStandbyDelaysNoRecovery) {
-  const auto script = [](Scenario& scenario) {
+// With `prevents_seed`, site c lags throughout. Otherwise its redo may be recycled, and a seed then runs
+// beside the recovery.
+void check_recovery_with_lagging_standby(bool prevents_seed) {
+  const auto script = [prevents_seed](Scenario& scenario) {
     Scheduler& scheduler = scenario.environment.get_scheduler();
     scenario.cluster.get_store().disable_anomalies();
     // A cascade sends the redo from the storage of site b.
@@ -152,8 +154,7 @@ TEST(PartialFailureTest, LaggingAsynchronousStandbyDelaysNoRecovery) {
       }
     };
     set_delay(2s);
-    // The redo of that delay can exceed max_retained_redo_size, and a seed would end the lag of site c.
-    scenario.cluster_operator.set_repair_percent(0);
+    if (prevents_seed) scenario.cluster_operator.set_repair_percent(0);
     for (const char* site : {"a", "b"}) {
       scenario.run_load(50ms);
       scenario.run_for(3s);
@@ -174,17 +175,24 @@ TEST(PartialFailureTest, LaggingAsynchronousStandbyDelaysNoRecovery) {
       scenario.cluster.start_host(host);
     }
     set_delay({});
-    scenario.cluster_operator.set_repair_percent(100);
+    if (prevents_seed) scenario.cluster_operator.set_repair_percent(100);
   };
-  const auto adjust_settings = [](ClusterSettings& settings) {
+  const auto adjust_settings = [prevents_seed](ClusterSettings& settings) {
     use_three_instances(settings);
-    // A site whose redo is recycled is seeded instead of lagging.
-    settings.storage.max_retained_redo_size = 256 * kMebibyte;
+    if (prevents_seed) settings.storage.max_retained_redo_size = 256 * kMebibyte;
     // The seeds that have a cascade under random faults.
     ShippingSettings& shipping = settings.instance.shipping;
     if (shipping.read_size == 64 * kKibibyte) shipping.min_cascade_rate = 0;
   };
   check_scenario(script, {.adjust_settings = adjust_settings});
+}
+
+TEST(PartialFailureTest, LaggingAsynchronousStandbyDelaysNoRecovery) {
+  check_recovery_with_lagging_standby(true);
+}
+
+TEST(PartialFailureTest, LaggingAsynchronousStandbyWithRepairsDelaysNoRecovery) {
+  check_recovery_with_lagging_standby(false);
 }
 
 TEST(PartialFailureTest, ShortStallsAndACutBetweenSitesChangeNoMembership) {

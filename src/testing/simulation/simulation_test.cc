@@ -20,7 +20,8 @@ TEST(SimulationTest, FixedSeedsKeepThePromisesAndReachRareBranches) {
     return true;
   };
   // The longest test by far. With kJobCount, all others would end minutes earlier.
-  run_seeds({}, 150, 4 * kJobCount, check_result);
+  // 16 of these seeds step the clocks throughout, which widens the check of lags. 150 do not.
+  run_seeds({}, 166, 4 * kJobCount, check_result);
   // Few of those seeds damage a disk, and sometimes none does.
   run_seeds({.fault_names = {"damage-disk", "lose-page-write", "replace-applier", "lose-power"}}, 20,
             kJobCount, check_result);
