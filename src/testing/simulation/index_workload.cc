@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "query/collector/reference_scan.h"
 #include "query/sql/table/index_comparison.h"
 #include "testing/simulation/history.h"
 
@@ -12,6 +13,7 @@ namespace {
 constexpr uint64_t kInitialRowCount = 1000;
 constexpr uint64_t kKeyCount = 2 * kInitialRowCount;
 constexpr uint64_t kCategoryCount = 300;
+constexpr size_t kMaxBacklogCount = 4;
 
 // May be repeated.
 SqlTransaction make_table_transaction() {
@@ -27,25 +29,39 @@ SqlTransaction make_table_transaction() {
 
 }  // namespace
 
-void IndexWorkload::start_clients() {
+void IndexWorkload::start_clients(bool forms_buckets) {
+  if (forms_buckets) bucket_table_.emplace(scheduler_);
   is_running_ = true;
   run_client_step();
 }
 
 void IndexWorkload::set_overload_allowed(bool is_allowed) {
   const WriterSettings& writer = cluster_.get_settings().instance.writer;
-  is_paused_ = !is_allowed && (writer.slice_work_count == 1 || writer.cache_size < 64 * kPageSize);
+  is_paused_ =
+      !is_allowed && (bucket_table_ || writer.slice_work_count == 1 || writer.cache_size < 64 * kPageSize);
 }
 
 void IndexWorkload::run_client_step() {
   if (!is_running_) return;
   scheduler_.schedule_after(scheduler_.draw_duration(100us, 30ms), [this] { run_client_step(); });
-  if (is_paused_ || !workload_.is_running()) return;
+  if (is_paused_ || !workload_.is_running() || (bucket_table_ && has_backlog())) return;
   if (scheduler_.draw_percent(8)) return start_change();
   scheduler_.draw_percent(8) ? compare_reads() : write_rows();
 }
 
+// The transactions of a BucketTable are too large for an open loop.
+bool IndexWorkload::has_backlog() const {
+  const auto is_pending = [this](const CommitAttempt& attempt) {
+    return attempt.end_time == Duration::zero() && cluster_.get_node(attempt.host).process == attempt.process;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(attempts_, is_pending), kMaxBacklogCount);
+}
+
 void IndexWorkload::write_rows() {
+  if (bucket_table_) {
+    if (!has_backlog()) submit_transaction(bucket_table_->draw_write(), BucketTable::compare_results);
+    return;
+  }
   const uint64_t key = scheduler_.draw_below(kKeyCount);
   const uint64_t other_key = scheduler_.draw_below(kKeyCount);
   const uint64_t category = scheduler_.draw_below(kCategoryCount);
@@ -61,6 +77,7 @@ void IndexWorkload::write_rows() {
 }
 
 void IndexWorkload::compare_reads() {
+  if (bucket_table_) return submit_transaction(bucket_table_->draw_read(), BucketTable::compare_results);
   const char* column = scheduler_.draw_percent(50) ? "reference" : "category";
   SqlTransaction transaction;
   // The addition keeps the second statement from using an index.
@@ -76,9 +93,10 @@ void IndexWorkload::compare_reads() {
 }
 
 void IndexWorkload::start_change() {
-  const char* text = scheduler_.draw_percent(40)
-                         ? "DROP INDEX IF EXISTS by_category"
-                         : "CREATE INDEX IF NOT EXISTS by_category ON entries (category)";
+  const std::string text =
+      scheduler_.draw_percent(40)
+          ? "DROP INDEX IF EXISTS by_category"
+          : fmt::format("CREATE INDEX IF NOT EXISTS by_category ON {} (category)", get_table_name());
   submit_transaction({.statements = {{text}}, .allows_pending_change = true},
                      [this](const SqlResult& result) {
                        if (result.last_row_count != 0) advance_change(result.last_row_count, {});
@@ -106,8 +124,9 @@ void IndexWorkload::advance_change(uint64_t change_id, const sql::ChangeStatus& 
 
 bool IndexWorkload::confirm_no_pending_change() {
   const auto is_confirmed = std::make_shared<bool>();
-  submit_transaction({{{"ALTER TABLE IF EXISTS entries DROP CONSTRAINT IF EXISTS absent"}}},
-                     [is_confirmed](const SqlResult&) { *is_confirmed = true; });
+  submit_transaction(
+      {{{fmt::format("ALTER TABLE IF EXISTS {} DROP CONSTRAINT IF EXISTS absent", get_table_name())}}},
+      [is_confirmed](const SqlResult&) { *is_confirmed = true; });
   return scheduler_.run_until([&] { return *is_confirmed; }, 500ms);
 }
 
@@ -121,7 +140,8 @@ void IndexWorkload::submit_transaction(SqlTransaction transaction, const ResultC
       if (callback && !result.is_queued) callback(result);
     } else if (result.error.starts_with(sql::sqlstate::kUndefinedTable)) {
       // The table is new, or a forced promotion has lost it.
-      if (is_running_ && scheduler_.draw_percent(30)) submit_transaction(make_table_transaction());
+      if (is_running_ && scheduler_.draw_percent(30))
+        submit_transaction(bucket_table_ ? BucketTable::make_creation() : make_table_transaction());
     } else if (!result.error.starts_with(sql::sqlstate::kUniqueViolation) &&
                !result.error.starts_with(sql::sqlstate::kLockNotAvailable)) {
       throw Violation("a statement on an indexed table failed: {}", result.error);
@@ -158,12 +178,12 @@ SimulatedCluster::Node* IndexWorkload::draw_writable_node() {
 }
 
 void check_indexes(const std::string& site, const RunContext& run) {
-  TreeStore store(run);
-  sql::visit_tables(store, [&](const sql::TableRecord& record) {
+  // The comparison releases pages, so no cursor of the catalog may be open.
+  for (const sql::TableRecord& record : list_table_records(run)) {
     const std::vector<std::string> names =
         sql::list_mismatched_indexes(run, sql::build_table(record.definition, record.tree));
     if (!names.empty()) throw Violation("an index differs from its table: site={} index={}", site, names[0]);
-  });
+  }
 }
 
 }  // namespace redoguard

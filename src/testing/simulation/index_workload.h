@@ -1,6 +1,7 @@
 #pragma once
 
 #include "query/program/service_program.h"
+#include "testing/simulation/bucket_table.h"
 #include "testing/simulation/workload.h"
 
 namespace redoguard {
@@ -13,7 +14,8 @@ class IndexWorkload {
   IndexWorkload(Scheduler& scheduler, SimulatedCluster& cluster, const Workload& workload)
       : scheduler_(scheduler), cluster_(cluster), workload_(workload) {}
 
-  void start_clients();
+  // With `forms_buckets`, the table is a BucketTable.
+  void start_clients(bool forms_buckets);
   void stop_clients() { is_running_ = false; }
   // With the smallest slices or writer cache, the scans arrive faster than they finish. The clients of such a
   // run pause while `is_allowed` is false.
@@ -28,6 +30,8 @@ class IndexWorkload {
   using ResultCallback = std::function<void(const SqlResult&)>;
 
   void run_client_step();
+  [[nodiscard]] const char* get_table_name() const { return bucket_table_ ? BucketTable::kName : "entries"; }
+  [[nodiscard]] bool has_backlog() const;
   void write_rows();
   void compare_reads();
   void start_change();
@@ -42,6 +46,7 @@ class IndexWorkload {
   Scheduler& scheduler_;
   SimulatedCluster& cluster_;
   const Workload& workload_;
+  std::optional<BucketTable> bucket_table_;
   bool is_running_ = false;
   bool is_paused_ = false;
   std::deque<CommitAttempt> attempts_;

@@ -24,6 +24,26 @@ TEST(IndexWorkloadTest, IndexesMatchTheirTablesUnderRandomFaults) {
   EXPECT_THAT(branch_names, has_expected_branches);
 }
 
+TEST(IndexWorkloadTest, TablesWithBucketsMatchTheirCopiesAfterAFailover) {
+  uint64_t bucket_count = 0;
+  SimulationOptions options{.has_buckets = true};
+  options.run_scenario = [](const ScenarioContext& context) {
+    Scenario scenario(context);
+    scenario.run_for(1500ms);
+    scenario.stop_site("a");
+    scenario.run_for(1s);
+    scenario.start_site("a");
+  };
+  run_seeds(options, 2, 2, [&](const SimulationResult& result) {
+    EXPECT_EQ(result.failure, "") << "seed=" << result.seed;
+    bucket_count += std::ranges::count_if(result.branch_counts, [](const BranchCount& branch) {
+      return branch.name.starts_with("the run formed a bucket");
+    });
+    return true;
+  });
+  EXPECT_GT(bucket_count, 0);
+}
+
 // Random seeds omit these settings, because the overload would fail their timed checks.
 TEST(IndexWorkloadTest, ScansAndBuildsFinishWithTheSmallestSlicesAndWriterCache) {
   const auto adjust_settings = [](ClusterSettings& settings) {

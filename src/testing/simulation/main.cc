@@ -57,6 +57,7 @@ int run_simulator(int argument_count, char** arguments) {
       "Print faults and logs; twice, also client operations; three times, also messages");
   app.add_flag("--clock-steps", options.has_clock_steps, "Also step wall clocks throughout the run");
   app.add_flag("--indexes", options.has_index_workload, "Also write an indexed table and rebuild its index");
+  app.add_flag("--buckets", options.has_buckets, "Also write a table whose trees form buckets");
   app.add_flag("--site-d", options.has_site_d, "Add a fourth site, which is the second listed standby");
   app.add_flag("--branches", prints_branches, "Print how often each fault and logged branch occurred");
   app.add_flag("--no-fork", is_forkless, "Run one seed in this process, for a debugger or profiler");

@@ -22,8 +22,17 @@ constexpr Duration kProgressTimeout = 40s;
 // Per request. A long run can have more than kMaxRequestPageCount pages.
 constexpr uint64_t kDigestPageCount = 16384;
 
+// The tests with fixed seeds use lower ones.
+constexpr uint64_t kFirstBucketSeed = 10'000;
+
+bool uses_buckets(const SimulationOptions& options) {
+  return options.has_buckets || (!options.run_scenario && options.mutation == Mutation::kNone &&
+                                 options.seed >= kFirstBucketSeed && options.seed % 10 == 3);
+}
+
 bool uses_index_workload(const SimulationOptions& options) {
-  return options.has_index_workload || (!options.run_scenario && options.seed % 10 == 9);
+  return options.has_index_workload || uses_buckets(options) ||
+         (!options.run_scenario && options.seed % 10 == 9);
 }
 
 bool uses_clock_steps(const SimulationOptions& options) {
@@ -49,6 +58,12 @@ ClusterSettings draw_settings(Environment& environment, const SimulationOptions&
   // A script that cuts the links from the primary to a site expects that no redo reaches that site.
   if (options.run_scenario) settings.instance.shipping.min_cascade_rate = ShippingSettings{}.min_cascade_rate;
   if (uses_site_d(options)) settings.add_site_d();
+  if (uses_buckets(options)) {
+    // Only a tree that exceeds both forms buckets.
+    WriterSettings& writer = settings.instance.writer;
+    writer.max_plain_leaf_count = 0;
+    writer.cache_size = std::min<uint64_t>(writer.cache_size, 64 * kPageSize);
+  }
   if (options.adjust_settings) options.adjust_settings(settings);
   return settings;
 }
@@ -88,7 +103,7 @@ class Simulation {
     create_schema();
 
     workload_.start_clients();
-    if (uses_index_workload(options)) index_workload_.start_clients();
+    if (uses_index_workload(options)) index_workload_.start_clients(uses_buckets(options));
     if (options.run_scenario) {
       options.run_scenario({environment_, cluster_, operator_, workload_, history_});
     } else {
@@ -262,6 +277,7 @@ class Simulation {
     check_values(site, snapshot.get_context(),
                  [&](const ReadValues& request) { return send_request({site}, request); });
     check_indexes(site, snapshot.get_context());
+    BucketTable::check_rows(snapshot.get_context());
     return true;
   } catch (const TreeError& error) {
     spdlog::info("the value check is repeated: {}", error.what());

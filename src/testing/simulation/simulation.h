@@ -44,6 +44,7 @@ struct SimulationOptions {
   // Replaces the random faults. It ends its own faults, and may throw Violation.
   std::function<void(const ScenarioContext&)> run_scenario;
   bool has_index_workload = false;  // An IndexWorkload runs beside the payments.
+  bool has_buckets = false;         // The same with a BucketTable.
   bool has_clock_steps = false;     // Wall clocks step beside the random faults.
   bool has_site_d = false;          // A fourth site is the second listed standby.
   RedoOffset first_redo_offset;     // Of every stream. A multiple of kFrameAlignment.
