@@ -3,10 +3,13 @@
 import json
 import random
 import select
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import wait_until
+from harness import get_binary_path, wait_until
+from harness.memory import MEBIBYTE, read_peak_memory
+from harness.program import get_clean_environment
 
 INSTANCE_COUNT = 4
 
@@ -86,3 +89,22 @@ def test_dump_prints_no_unprotected_transaction_as_committed(start_cluster):
     cluster.run_command("failover", "--to", "b")
     assert dump_flags("a") == committed_flags
     assert dump_flags("a", "--include-void") == committed_flags | {"pending": (True, False)}
+
+
+def test_dump_of_a_large_transaction_does_not_hold_its_decoded_rows(start_cluster):
+    row_count = 400_000
+    cluster = start_cluster(instance_count=1)
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE entries (id bigint PRIMARY KEY, amount int)")
+        connection.execute(f"INSERT INTO entries SELECT id, id FROM generate_series(1, {row_count}) id")
+        (scn,) = connection.execute("SELECT last_commit_scn()").fetchone()
+    command = [get_binary_path(), "redo", "dump", "--site", "a", "--from-scn", str(scn), "--to-scn", str(scn)]
+    environment = get_clean_environment() | cluster.environment
+    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE) as process:
+        # The process then waits for the pipe.
+        output = process.stdout.read(MEBIBYTE)
+        peak_size = read_peak_memory(process.pid)
+        output += process.stdout.read()
+    assert process.returncode == 0
+    assert output.count(b'"operation":"insert"') == row_count
+    assert peak_size < 120 * MEBIBYTE

@@ -1,5 +1,6 @@
 #include "commands/changes/change_decoder.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include "commands/changes/transaction_assembler.h"
@@ -9,9 +10,9 @@ namespace {
 
 constexpr uint64_t kMaxBufferedSize = 8 * kMebibyte;
 
-Result<std::vector<RowChange>> list_row_changes(ByteSpan record, std::optional<uint64_t> tree_stamp = {}) {
+Result<std::vector<RowChange>> list_catalog_changes(ByteSpan record) {
   if (lacks_parts(record)) return std::vector<RowChange>();
-  return decode_row_changes(take_record(record), tree_stamp);
+  return decode_row_changes(take_record(record), kCatalogTree.stamp);
 }
 
 // Sets `row` and `old_row` of `decoded`, or neither.
@@ -78,7 +79,7 @@ Result<std::vector<CatalogRowChange>> ChangeDecoder::read_catalog_row_changes(By
 
 Result<> ChangeDecoder::skip_transaction(const MergedRecord& record, RecordState state) {
   return read_catalog_row_changes(record.bytes, state == RecordState::kCommitted)
-      .and_then([&](const auto& /*changes*/) { return list_row_changes(record.bytes, kCatalogTree.stamp); })
+      .and_then([&](const auto& /*changes*/) { return list_catalog_changes(record.bytes); })
       .and_then([&](const std::vector<RowChange>& changes) {
         return definitions_.add_transaction(changes, record.frame->epoch, state == RecordState::kCommitted);
       });
@@ -92,7 +93,8 @@ Result<> ChangeDecoder::buffer_transaction(const MergedRecord& record, RecordSta
   BufferedTransaction& transaction = transactions_.emplace_back();
   transaction.header = {record.scn, record.frame->epoch,      record.stream, record.frame->time,
                         state,      lacks_parts(record.bytes)};
-  transaction.record = record.bytes;
+  const bool is_borrowed = record.bytes.size() >= kMaxBufferedSize;
+  if (!is_borrowed) transaction.record = record.bytes;
   if (ByteSpan bytes = record.bytes; !transaction.header.are_changes_recycled) {
     const Record decoded = take_record(bytes);
     transaction.header.user_name = find_user_name(decoded);
@@ -100,17 +102,34 @@ Result<> ChangeDecoder::buffer_transaction(const MergedRecord& record, RecordSta
     transaction.header.objects =
         describe_object_changes(*catalog_changes, std::bind_front(&RoleNameHistory::find_name, &role_names_));
   }
-  Result<> outcome = list_row_changes(transaction.record).and_then([&](std::vector<RowChange> changes) {
-    transaction.changes = std::move(changes);
-    return definitions_.add_transaction(transaction.changes, record.frame->epoch, is_committed);
+  Result<> outcome = read_outline(is_borrowed ? record.bytes : transaction.record, transaction).and_then([&] {
+    return definitions_.add_transaction(transaction.outline, record.frame->epoch, is_committed);
   });
   if (!outcome) {
     transactions_.pop_back();
     return outcome;
   }
   transaction.decoder = definitions_.get_decoder(is_committed);
-  buffered_size_ += transaction.record.size();
+  buffered_size_ += record.bytes.size();
   return {};
+}
+
+// Also finds a malformed change before any is passed.
+Result<> ChangeDecoder::read_outline(ByteSpan record, BufferedTransaction& transaction) {
+  if (lacks_parts(record)) return {};
+  const Result<RowChangeReader> reader = RowChangeReader::open_record(take_record(record));
+  if (!reader) return tl::unexpected(reader.error());
+  transaction.changes = *reader;
+  absl::flat_hash_set<uint64_t> changed_trees;
+  size_t index = 0;
+  return reader->visit_changes([&](RowChange change) {
+    if (change.tree_stamp == kCatalogTree.stamp || change.operation >= RowOperation::kCreateTree ||
+        changed_trees.insert(change.tree_stamp).second) {
+      transaction.outline.push_back(std::move(change));
+      transaction.outline_indexes.push_back(index);
+    }
+    ++index;
+  });
 }
 
 // A void record may reference a value that the site never received. A later epoch has other bytes there.
@@ -141,23 +160,28 @@ DecodedChange ChangeDecoder::decode_change(const RowChange& change, const Buffer
 }
 
 // Catalog rows that cannot be decoded are passed like the rows of an unknown table.
-void ChangeDecoder::pass_transaction(const BufferedTransaction& transaction, TransactionSink& sink) {
+Result<> ChangeDecoder::pass_transaction(const BufferedTransaction& transaction, TransactionSink& sink) {
   sink.begin_transaction(transaction.header);
-  const Result<TableChanges> tables = derive_table_changes(transaction.changes);
+  const Result<TableChanges> tables = derive_table_changes(transaction.outline);
   if (!tables)
     spdlog::warn("cannot decode the schema change at SCN {}: {}", transaction.header.scn,
                  tables.error().message);
-  for (size_t index = 0; index < transaction.changes.size(); ++index) {
-    if (const RowChange& change = transaction.changes[index];
-        change.tree_stamp != kCatalogTree.stamp || !tables) {
+  size_t change_index = 0;
+  size_t outline_count = 0;
+  const Result<> outcome = transaction.changes.visit_changes([&](const RowChange& change) {
+    const bool is_in_outline = outline_count < transaction.outline_indexes.size() &&
+                               transaction.outline_indexes[outline_count] == change_index;
+    ++change_index;
+    const size_t index = is_in_outline ? outline_count++ : SIZE_MAX;
+    if (change.tree_stamp != kCatalogTree.stamp || !tables) {
       DecodedChange decoded = decode_change(change, transaction);
       if (tables && tables->trees.contains(index)) decoded.tree_change = &tables->trees.at(index);
       sink.add_change(decoded);
     } else if (tables->definitions.contains(index)) {
       sink.add_definition_change(tables->definitions.at(index));
     }
-  }
-  sink.end_transaction();
+  });
+  return outcome.map([&] { sink.end_transaction(); });
 }
 
 Result<> ChangeDecoder::flush_transactions(TransactionSink& sink) try {
@@ -168,12 +192,15 @@ Result<> ChangeDecoder::flush_transactions(TransactionSink& sink) try {
       if (!is_after_cut(reference, transaction.header.epoch)) values_.add_reference(reference);
       return std::nullopt;
     };
-    for (const RowChange& change : transaction.changes) {
+    const Result<> outcome = transaction.changes.visit_changes([&](const RowChange& change) {
       DecodedChange discarded{change};
       decode_rows(*transaction.decoder, add_reference, add_reference, discarded);
-    }
+    });
+    if (!outcome) return outcome;
   }
-  for (const BufferedTransaction& transaction : transactions) pass_transaction(transaction, sink);
+  for (const BufferedTransaction& transaction : transactions) {
+    if (Result<> outcome = pass_transaction(transaction, sink); !outcome) return outcome;
+  }
   return {};
 } catch (const TreeError& error) {
   return make_error(error.get_code(), "cannot read the values of a transaction: {}", error.what());

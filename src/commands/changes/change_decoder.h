@@ -42,8 +42,12 @@ class ChangeDecoder {
  private:
   struct BufferedTransaction {
     TransactionHeader header;
-    Bytes record;
-    std::vector<RowChange> changes;                  // They borrow `record`.
+    Bytes record;  // Empty if the transaction is passed before the next record is read.
+    RowChangeReader changes;
+    // The changes of the catalog and of whole trees, and the first row of each tree, with their indexes among
+    // all.
+    std::vector<RowChange> outline;
+    std::vector<size_t> outline_indexes;
     std::shared_ptr<const sql::RowDecoder> decoder;  // With the definitions as of this transaction.
   };
 
@@ -53,8 +57,9 @@ class ChangeDecoder {
   [[nodiscard]] Result<> skip_transaction(const MergedRecord& record, RecordState state);
   // Transactions are buffered, so that one request reads the values of many.
   [[nodiscard]] Result<> buffer_transaction(const MergedRecord& record, RecordState state);
+  [[nodiscard]] static Result<> read_outline(ByteSpan record, BufferedTransaction& transaction);
   [[nodiscard]] Result<> flush_transactions(TransactionSink& sink);
-  void pass_transaction(const BufferedTransaction& transaction, TransactionSink& sink);
+  [[nodiscard]] Result<> pass_transaction(const BufferedTransaction& transaction, TransactionSink& sink);
   [[nodiscard]] DecodedChange decode_change(const RowChange& change, const BufferedTransaction& transaction);
   [[nodiscard]] bool is_after_cut(const ValueReference& reference, Epoch epoch) const;
 

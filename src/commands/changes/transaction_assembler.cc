@@ -22,7 +22,11 @@ Result<MergedRecord> TransactionAssembler::assemble_record(MergedRecord record) 
   const FirstPart& first_part = first_parts_[record.stream];
   if (!marker || marker->first_scn != first_part.scn) return record;
   assembler_ = {};
-  for (RedoOffset offset = first_part.frame_offset; offset <= record.frame->offset;) {
+  // The final record can be large too, so its frame is read again only if it may hold a part.
+  const bool is_only_record = record.frame->format_version != kCompressedFrameFormatVersion &&
+                              record.frame->records_size == record.bytes.size();
+  const RedoOffset end = is_only_record ? record.frame->offset : record.frame->get_end_position().offset;
+  for (RedoOffset offset = first_part.frame_offset; offset < end;) {
     const Result<FrameRange> range = source_.read_frames(record.stream, offset).get();
     if (!range && range.error().code != ErrorCode::kCorruption) return tl::unexpected(range.error());
     if (!range || range->frames.empty()) return record;

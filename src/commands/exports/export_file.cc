@@ -25,6 +25,23 @@ tl::unexpected<Error> make_file_error(const std::filesystem::path& file) {
                     file.string(), std::system_category().message(errno));
 }
 
+// The first piece of the next line, or an empty string if any piece is unreadable. Empty after the last line,
+// and for a line without its newline, which may be truncated.
+std::optional<std::string> read_line_start(LinePieceReader& reader) {
+  std::optional<std::string> start;
+  while (const std::optional<LinePiece> piece = reader.read_piece()) {
+    if (!start || !piece->plaintext) start = piece->plaintext.value_or("");
+    if (piece->is_last) return piece->has_newline ? start : std::nullopt;
+  }
+  return std::nullopt;
+}
+
+bool are_pieces_equal(const LinePiece& first, const LinePiece& second) {
+  if (first.is_last != second.is_last || first.has_newline != second.has_newline) return false;
+  return (first.plaintext && first.plaintext == second.plaintext) ||
+         (first.is_encrypted == second.is_encrypted && first.stored_text == second.stored_text);
+}
+
 }  // namespace
 
 ExportFile::~ExportFile() {
@@ -54,15 +71,14 @@ bool ExportFile::is_already_exported() {
     return false;
   std::ifstream old_lines(file_);
   std::ifstream new_lines(temporary_file_);
-  for (std::string old_line, new_line; std::getline(new_lines, new_line);) {
-    new_line = decrypt_line(cipher_, std::move(new_line)).value_or("?");
+  LinePieceReader old_reader(old_lines, cipher_);
+  LinePieceReader new_reader(new_lines, cipher_);
+  std::optional<std::string> old_start = "";
+  while (const std::optional<std::string> new_start = read_line_start(new_reader)) {
     // The SCN, epoch, thread and time. The rest can change once the site has begun to remove transactions.
-    const std::string identity = new_line.substr(0, new_line.find(R"("void")"));
-    while (!old_line.starts_with(identity)) {
-      // A line without its newline may be truncated.
-      if (!std::getline(old_lines, old_line).good()) return false;
-      old_line = decrypt_line(cipher_, std::move(old_line)).value_or("");
-    }
+    const std::string identity = new_start->substr(0, new_start->find(R"("void")"));
+    while (old_start && !old_start->starts_with(identity)) old_start = read_line_start(old_reader);
+    if (!old_start || identity.empty()) return false;
   }
   return new_lines.eof();
 }
@@ -75,13 +91,13 @@ bool ExportFile::may_replace_file(const std::filesystem::path& file) const {
   if (std::filesystem::file_size(file, error) == 0) return true;
   std::ifstream old_lines(file);
   std::ifstream new_lines(temporary_file_);
-  for (std::string old_line, new_line; std::getline(old_lines, old_line);) {
-    if (!std::getline(new_lines, new_line) || old_lines.eof() != new_lines.eof()) return false;
-    if (old_line == new_line) continue;
-    const std::optional<std::string> old_text = decrypt_line(cipher_, std::move(old_line));
-    if (!old_text || old_text != decrypt_line(cipher_, std::move(new_line))) return false;
+  LinePieceReader old_reader(old_lines, cipher_);
+  LinePieceReader new_reader(new_lines, cipher_);
+  while (const std::optional<LinePiece> old_piece = old_reader.read_piece()) {
+    const std::optional<LinePiece> new_piece = new_reader.read_piece();
+    if (!new_piece || !are_pieces_equal(*old_piece, *new_piece)) return false;
   }
-  return old_lines.eof() && new_lines.peek() == std::ifstream::traits_type::eof();
+  return old_lines.eof() && !new_reader.read_piece();
 }
 
 Result<> ExportFile::publish_file() {

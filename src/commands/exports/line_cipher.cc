@@ -48,35 +48,50 @@ void EncryptingLineBuffer::write_piece(bool is_last) {
   piece_.clear();
 }
 
-std::optional<std::string> decrypt_line(const std::optional<Cipher>& cipher, std::string line) {
-  if (!line.starts_with(kEncryptedLinePrefix)) return line;
-  if (!cipher) return std::nullopt;
-  std::string plaintext;
-  Bytes previous_seal;
-  for (size_t offset = kEncryptedLinePrefix.size(); offset <= line.size();) {
-    const size_t end = std::min(line.find(' ', offset), line.size());
-    Bytes message;
-    if (!absl::Base64Unescape({line.data() + offset, end - offset}, &message)) return std::nullopt;
-    const std::optional<Bytes> piece =
-        cipher->decrypt_message(message, make_piece_context(previous_seal, end == line.size()));
-    if (!piece) return std::nullopt;
-    plaintext += *piece;
-    previous_seal = message.substr(0, sizeof(CipherSeal));
-    offset = end + 1;
+std::optional<LinePiece> LinePieceReader::read_piece() {
+  const bool is_first = is_line_start_;
+  if (is_first && input_.peek() == std::istream::traits_type::eof()) return std::nullopt;
+  if (is_first) is_line_encrypted_ = false;
+  LinePiece piece;
+  std::string& text = piece.stored_text;
+  // Base64 and the seal less than double the size.
+  for (char character = 0; text.size() < (is_line_encrypted_ ? 2 : 1) * kMaxPieceSize;) {
+    piece.is_last = !input_.get(character) || character == '\n';
+    piece.has_newline = piece.is_last && input_.good();
+    if (piece.is_last || (is_line_encrypted_ && character == ' ')) break;
+    text.push_back(character);
+    if (is_first && !is_line_encrypted_ && text == kEncryptedLinePrefix) {
+      is_line_encrypted_ = true;
+      previous_seal_.clear();
+      text.clear();
+    }
   }
-  return plaintext;
+  is_line_start_ = piece.is_last;
+  piece.is_encrypted = is_line_encrypted_;
+  decrypt_piece(piece);
+  return piece;
+}
+
+void LinePieceReader::decrypt_piece(LinePiece& piece) {
+  if (!piece.is_encrypted) {
+    piece.plaintext = piece.stored_text;
+  } else if (Bytes message; cipher_ && absl::Base64Unescape(piece.stored_text, &message)) {
+    piece.plaintext = cipher_->decrypt_message(message, make_piece_context(previous_seal_, piece.is_last));
+    previous_seal_ = message.substr(0, sizeof(CipherSeal));
+  }
 }
 
 Result<> decrypt_lines(const Cipher& cipher, std::istream& input, std::ostream& output) {
   uint64_t line_number = 1;
-  for (std::string line; std::getline(input, line); ++line_number) {
-    if (!line.starts_with(kEncryptedLinePrefix))
+  LinePieceReader reader(input, cipher);
+  while (const std::optional<LinePiece> piece = reader.read_piece()) {
+    if (!piece->is_encrypted)
       return make_error(ErrorCode::kInvalidArgument, "line {} is not encrypted", line_number);
-    const std::optional<std::string> plaintext = decrypt_line(cipher, std::move(line));
-    if (!plaintext)
+    if (!piece->plaintext)
       return make_error(ErrorCode::kCorruption, "line {} is damaged, or was encrypted with another key",
                         line_number);
-    output << *plaintext << '\n';
+    output << *piece->plaintext << (piece->is_last ? "\n" : "");
+    if (piece->is_last) ++line_number;
   }
   if (input.bad()) return make_error(ErrorCode::kIoError, "cannot read line {}", line_number);
   if (!output.flush()) return make_error(ErrorCode::kIoError, "cannot write the decrypted lines");

@@ -31,9 +31,35 @@ class EncryptingLineBuffer final : public std::streambuf {
   Bytes previous_seal_;  // Of the previous piece of the line.
 };
 
-// Returns a line that is not encrypted unchanged. nullopt if it is damaged, or needs another key.
-[[nodiscard]] std::optional<std::string> decrypt_line(const std::optional<Cipher>& cipher, std::string line);
-// Fails at the first such line.
+// At most 64 KiB of a line's plaintext. The encrypted and the plain form of a line have the same pieces.
+struct LinePiece {
+  std::string stored_text;
+  std::optional<std::string> plaintext;  // Empty if the piece is damaged, or needs another key.
+  bool is_encrypted = false;
+  bool is_last = false;
+  bool has_newline = false;
+};
+
+// Reads lines in pieces, because the line of one transaction can have several GiB.
+class LinePieceReader {
+ public:
+  LinePieceReader(std::istream& input, std::optional<Cipher> cipher)
+      : input_(input), cipher_(std::move(cipher)) {}
+
+  // Empty after the last line.
+  [[nodiscard]] std::optional<LinePiece> read_piece();
+
+ private:
+  void decrypt_piece(LinePiece& piece);
+
+  std::istream& input_;
+  std::optional<Cipher> cipher_;
+  bool is_line_start_ = true;
+  bool is_line_encrypted_ = false;
+  Bytes previous_seal_;
+};
+
+// Fails at the first piece that is not encrypted, is damaged, or needs another key.
 [[nodiscard]] Result<> decrypt_lines(const Cipher& cipher, std::istream& input, std::ostream& output);
 
 }  // namespace redoguard

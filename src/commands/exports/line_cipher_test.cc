@@ -44,6 +44,24 @@ TEST(LineCipherTest, RefusesAnotherKeyAndAShortenedLine) {
   EXPECT_FALSE(decrypt_export_text("{}\n"));
 }
 
+TEST(LineCipherTest, ReadsEqualBoundedPiecesOfPlainAndEncryptedLines) {
+  const auto read_pieces = [](const std::string& text) {
+    std::istringstream input(text);
+    LinePieceReader reader(input, make_export_cipher());
+    std::vector<std::pair<std::string, bool>> pieces;
+    while (const std::optional<LinePiece> piece = reader.read_piece()) {
+      EXPECT_LE(piece->plaintext.value().size(), 64 * kKibibyte);
+      pieces.emplace_back(*piece->plaintext, piece->has_newline);
+    }
+    return pieces;
+  };
+  for (const size_t size : {0UL, 65'535UL, 65'536UL, 200'000UL}) {
+    const std::string text = std::string(size, ' ') + "\nlast\n";
+    EXPECT_EQ(read_pieces(text).size(), size / 65'536 + 2);
+    EXPECT_TRUE(read_pieces(text) == read_pieces(encrypt_export_text(text))) << size;
+  }
+}
+
 TEST(LineCipherTest, ExportReplacesOnlyAFileWithTheSamePlaintext) {
   const std::filesystem::path file = testing::TempDir() + fmt::format("encrypted-export-{}", getpid());
   const auto publish_text = [&](std::string_view text, const std::optional<Cipher>& cipher) {

@@ -6,6 +6,7 @@
 // empty part then follows the others. If their stream was adopted, that part is in the adopter's own stream.
 
 #include <optional>
+#include <vector>
 
 #include "common/redo/record.h"
 
@@ -45,9 +46,23 @@ class RecordAssembler {
   [[nodiscard]] std::optional<ByteSpan> add_record(ByteSpan bytes);
 
  private:
+  // A single growing buffer would need twice its size at a reallocation.
+  class ChunkedBuffer {
+   public:
+    void append_bytes(ByteSpan bytes);
+    // Returns the memory of each chunk to the system once it is copied.
+    void move_to(Bytes& output);
+    [[nodiscard]] uint64_t get_size() const { return size_; }
+
+   private:
+    std::vector<Bytes> chunks_;
+    uint64_t size_ = 0;
+  };
+
   Scn first_scn_;  // 0 between transactions.
-  Bytes record_;   // Room for the header, then the changes.
-  Bytes annotation_;
+  ChunkedBuffer changes_;
+  ChunkedBuffer annotation_;
+  Bytes record_;
 };
 
 }  // namespace redoguard

@@ -4,6 +4,8 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include <deque>
+
 #include "common/base/serialization.h"
 #include "query/tree/node.h"
 #include "query/tree/stored_value.h"
@@ -79,14 +81,61 @@ struct [[gnu::packed]] EntryPosition {
 };
 static_assert(sizeof(EntryPosition) == 11);
 
-// The bytes that one record writes, laid over zero pages.
+// The bytes that one record writes, laid over zero pages. A record can have 3 GiB, so few pages are cached.
 class WrittenPages {
  public:
-  explicit WrittenPages(const Record& record) {
+  // With `tree_stamp`, get_stored_value is called only for that tree.
+  WrittenPages(const Record& record, std::optional<uint64_t> tree_stamp) : tree_stamp_(tree_stamp) {
     for (ByteSpan changes = record.changes; !changes.empty();) {
       const PageChange change = take_page_change(changes);
       changes_[change.header.page_id].push_back(change);
     }
+  }
+
+  // Empty if the record lacks a page of the value.
+  std::optional<Bytes> resolve_stored_value(ByteSpan stored_value) {
+    limit_cache();
+    Bytes buffer;
+    return std::optional<Bytes>(resolve_value(
+        stored_value, buffer, [this](PageId page_id) { return find_page(page_id); }, [](auto) {}));
+  }
+
+  // The stored value of an inserted row. `position` is its EntryPosition, or empty. The row is still there
+  // unless a compaction, split or merge has moved it, and those write all of the leaf that it moves to.
+  Bytes get_stored_value(uint64_t tree_stamp, ByteSpan key, ByteSpan position) {
+    if (!std::exchange(has_collected_rows_, true)) collect_rows();
+    limit_cache();
+    for (const RowLocation& row :
+         std::ranges::equal_range(rows_, hash_row(tree_stamp, key), {}, &RowLocation::hash)) {
+      const Page& page = *find_page(row_page_ids_[row.page_index]);
+      const Entry entry = Node(page).get_entry(row.entry_index);
+      if (entry.key == key && load_field<uint64_t>(page, kTreeStampOffset) == tree_stamp)
+        return Bytes(entry.value);
+    }
+    const std::optional<Entry> entry = position.size() == sizeof(EntryPosition)
+                                           ? find_entry(load_unaligned<EntryPosition>(position.data()))
+                                           : std::nullopt;
+    if (!entry || entry->key != key)
+      throw TreeError(ErrorCode::kCorruption, "the record lacks an inserted row");
+    return Bytes(entry->value);
+  }
+
+ private:
+  static constexpr size_t kMaxCachedPageCount = 1024;
+
+  struct RowLocation {
+    uint32_t hash;
+    uint32_t page_index;  // In `row_page_ids_`.
+    uint16_t entry_index;
+  };
+
+  static uint32_t hash_row(uint64_t tree_stamp, ByteSpan key) {
+    return static_cast<uint32_t>(absl::HashOf(tree_stamp, key));
+  }
+
+  // Invalidates the results of find_page.
+  void limit_cache() {
+    if (pages_.size() > kMaxCachedPageCount) pages_.clear();
   }
 
   const Page* find_page(PageId page_id) {
@@ -103,29 +152,6 @@ class WrittenPages {
     return page.get();
   }
 
-  // Empty if the record lacks a page of the value.
-  std::optional<Bytes> resolve_stored_value(ByteSpan stored_value) {
-    Bytes buffer;
-    return std::optional<Bytes>(resolve_value(
-        stored_value, buffer, [this](PageId page_id) { return find_page(page_id); }, [](auto) {}));
-  }
-
-  // The stored value of an inserted row. `position` is its EntryPosition, or empty. The row is still there
-  // unless a compaction, split or merge has moved it, and those write all of the leaf that it moves to.
-  ByteSpan get_stored_value(uint64_t tree_stamp, ByteSpan key, ByteSpan position) {
-    if (!std::exchange(has_collected_rows_, true)) {
-      for (const auto& [page_id, change] : changes_) collect_rows(*find_page(page_id));
-    }
-    if (const auto found = rows_.find(std::pair(tree_stamp, key)); found != rows_.end()) return found->second;
-    const std::optional<Entry> entry = position.size() == sizeof(EntryPosition)
-                                           ? find_entry(load_unaligned<EntryPosition>(position.data()))
-                                           : std::nullopt;
-    if (!entry || entry->key != key)
-      throw TreeError(ErrorCode::kCorruption, "the record lacks an inserted row");
-    return entry->value;
-  }
-
- private:
   std::optional<Entry> find_entry(const EntryPosition& position) {
     const Page* page = find_page({position.page});
     const size_t key_offset = position.offset + sizeof(EntryHeader);
@@ -137,51 +163,65 @@ class WrittenPages {
   }
 
   // Only a write of the whole node sets the page type.
-  void collect_rows(const Page& page) {
-    const Node leaf(page);
-    if (!is_page_with_rows(page)) return;
-    if (!leaf.are_entries_in_bounds())
-      throw TreeError(ErrorCode::kCorruption, "the record has a malformed leaf");
-    for (size_t index = 0; index < leaf.get_entry_count(); ++index) {
-      const Entry entry = leaf.get_entry(index);
-      rows_[{load_field<uint64_t>(page, kTreeStampOffset), entry.key}] = entry.value;
+  void collect_rows() {
+    for (const auto& [page_id, change] : changes_) {
+      limit_cache();
+      const Page& page = *find_page(page_id);
+      const auto tree_stamp = load_field<uint64_t>(page, kTreeStampOffset);
+      if (!is_page_with_rows(page) || tree_stamp_.value_or(tree_stamp) != tree_stamp) continue;
+      const Node leaf(page);
+      if (!leaf.are_entries_in_bounds())
+        throw TreeError(ErrorCode::kCorruption, "the record has a malformed leaf");
+      for (size_t index = 0; index < leaf.get_entry_count(); ++index) {
+        rows_.push_back({hash_row(tree_stamp, leaf.get_entry(index).key),
+                         static_cast<uint32_t>(row_page_ids_.size()), static_cast<uint16_t>(index)});
+      }
+      row_page_ids_.push_back(page_id);
     }
+    std::ranges::sort(rows_, {}, &RowLocation::hash);
   }
 
-  absl::flat_hash_map<std::pair<uint64_t, ByteSpan>, ByteSpan> rows_;
+  const std::optional<uint64_t> tree_stamp_;
+  std::deque<RowLocation> rows_;
+  std::vector<PageId> row_page_ids_;
   bool has_collected_rows_ = false;
   // A page has two changes if a part has formatted it and the final record changes it again.
   absl::flat_hash_map<PageId, absl::InlinedVector<PageChange, 1>> changes_;
   absl::flat_hash_map<PageId, std::unique_ptr<Page>> pages_;
 };
 
-// Replaces each stored value with the value. The record holds only the final bytes of each page, so an
-// omitted value or an overflow value is known only if no later change touches its row.
-void resolve_values(const Record& record, std::vector<RowChange>& changes) {
-  const auto pages = std::make_shared<WrittenPages>(record);
-  absl::flat_hash_set<std::pair<uint64_t, ByteSpan>> changed_rows;
-  absl::flat_hash_set<uint64_t> dropped_trees;
-  for (auto change = changes.rbegin(); change != changes.rend(); ++change) {
-    if (change->operation == RowOperation::kDropTree) dropped_trees.insert(change->tree_stamp);
-    const bool is_final = changed_rows.emplace(change->tree_stamp, change->key).second &&
-                          !dropped_trees.contains(change->tree_stamp);
-    if (change->operation == RowOperation::kInsert &&
-        (!change->value || change->value->starts_with(EntryPosition::kTag))) {
-      const Bytes position = std::exchange(change->value, std::nullopt).value_or("");
-      if (is_final) change->value = pages->get_stored_value(change->tree_stamp, change->key, position);
-    }
-    if (change->value && !is_final && !is_inline_value(*change->value)) change->value.reset();
-    if (!change->value) continue;
-    change->value = pages->resolve_stored_value(*change->value);
-    if (!change->value) throw TreeError(ErrorCode::kCorruption, "the record lacks an overflow page");
-    change->read_overflow_value = [pages](ByteSpan stored_value) -> std::optional<Bytes> {
-      try {
-        return pages->resolve_stored_value(stored_value);
-      } catch (const TreeError&) {
-        return std::nullopt;
-      }
-    };
+// Hashes and compares the entries at offsets of an annotation by their tree and key.
+struct RowIdentity {
+  ByteSpan annotation;
+
+  [[nodiscard]] std::pair<uint64_t, ByteSpan> get_row(uint32_t offset) const {
+    ByteSpan input = annotation.substr(offset);
+    const AnnotationEntry entry = take_entry(input).value();
+    return {entry.tree_stamp, entry.key};
   }
+  size_t operator()(uint32_t offset) const { return absl::HashOf(get_row(offset)); }
+  bool operator()(uint32_t first, uint32_t second) const { return get_row(first) == get_row(second); }
+};
+
+// Replaces the stored value of `change` with the value. The record holds only the final bytes of each page,
+// so an omitted value or an overflow value is known only if no later change touches its row.
+void resolve_change(const std::shared_ptr<WrittenPages>& pages, bool is_final, RowChange& change) {
+  if (change.operation == RowOperation::kInsert &&
+      (!change.value || change.value->starts_with(EntryPosition::kTag))) {
+    const Bytes position = std::exchange(change.value, std::nullopt).value_or("");
+    if (is_final) change.value = pages->get_stored_value(change.tree_stamp, change.key, position);
+  }
+  if (change.value && !is_final && !is_inline_value(*change.value)) change.value.reset();
+  if (!change.value) return;
+  change.value = pages->resolve_stored_value(*change.value);
+  if (!change.value) throw TreeError(ErrorCode::kCorruption, "the record lacks an overflow page");
+  change.read_overflow_value = [pages](ByteSpan stored_value) -> std::optional<Bytes> {
+    try {
+      return pages->resolve_stored_value(stored_value);
+    } catch (const TreeError&) {
+      return std::nullopt;
+    }
+  };
 }
 
 }  // namespace
@@ -289,33 +329,85 @@ void annotate_inserted_entry(const RunContext& run, const TreeId& tree, const No
                       entry.value.size() > 2 * sizeof(position) ? get_object_bytes(position) : entry.value);
 }
 
+struct RowChangeReader::State {
+  Record record;
+  std::optional<uint64_t> tree_stamp;
+  std::shared_ptr<WrittenPages> pages;
+  std::vector<bool> is_final;  // For each change, whether no later one touches its row.
+
+  // Passes the entries of changes and of old values, with their offsets.
+  Result<> visit_entries(absl::FunctionRef<Result<>(const AnnotationEntry&, uint32_t)> visitor) const {
+    for (ByteSpan input = record.annotation; !input.empty();) {
+      const auto offset = static_cast<uint32_t>(record.annotation.size() - input.size());
+      const std::optional<AnnotationEntry> entry = take_entry(input);
+      if (!entry) {
+        return make_error(ErrorCode::kCorruption, "malformed annotation: scn={} remaining_size={}",
+                          record.header.scn, input.size());
+      }
+      if (entry->operation >= kRelocationOperation ||
+          tree_stamp.value_or(entry->tree_stamp) != entry->tree_stamp)
+        continue;
+      if (Result<> outcome = visitor(*entry, offset); !outcome) return outcome;
+    }
+    return {};
+  }
+};
+
+Result<RowChangeReader> RowChangeReader::open_record(const Record& record,
+                                                     std::optional<uint64_t> tree_stamp) {
+  State state{record, tree_stamp};
+  std::vector<uint32_t> offsets;
+  const Result<> validity = state.visit_entries([&](const AnnotationEntry& entry, uint32_t offset) {
+    if (entry.operation != kOldValueOperation) offsets.push_back(offset);
+    return Result<>();
+  });
+  if (!validity) return tl::unexpected(validity.error());
+  const RowIdentity identity{record.annotation};
+  absl::flat_hash_set<uint32_t, RowIdentity, RowIdentity> changed_rows(offsets.size(), identity, identity);
+  absl::flat_hash_set<uint64_t> dropped_trees;
+  state.is_final.resize(offsets.size());
+  for (size_t index = offsets.size(); index-- > 0;) {
+    const auto header = load_unaligned<AnnotationHeader>(record.annotation.data() + offsets[index]);
+    const uint64_t stamp = header.tree_stamp;
+    if (header.operation == RowOperation::kDropTree) dropped_trees.insert(stamp);
+    state.is_final[index] = changed_rows.insert(offsets[index]).second && !dropped_trees.contains(stamp);
+  }
+  if (!offsets.empty()) state.pages = std::make_shared<WrittenPages>(record, tree_stamp);
+  RowChangeReader reader;
+  reader.state_ = std::make_shared<const State>(std::move(state));
+  return reader;
+}
+
+Result<> RowChangeReader::visit_changes(absl::FunctionRef<void(RowChange)> visitor) const {
+  if (state_ == nullptr) return {};
+  std::optional<Bytes> old_value;
+  size_t index = 0;
+  return state_->visit_entries([&](const AnnotationEntry& entry, uint32_t /*offset*/) -> Result<> {
+    if (entry.operation == kOldValueOperation) {
+      (old_value ? *old_value : old_value.emplace()).append(entry.key);
+      return {};
+    }
+    RowChange change{entry.operation, entry.tree_stamp, Bytes(entry.key)};
+    if (!entry.stored_value.empty()) change.value = entry.stored_value;
+    change.old_value.swap(old_value);
+    try {
+      resolve_change(state_->pages, state_->is_final[index++], change);
+    } catch (const TreeError& error) {
+      return make_error(error.get_code(), "malformed annotation: scn={}: {}", state_->record.header.scn,
+                        error.what());
+    }
+    visitor(std::move(change));
+    return {};
+  });
+}
+
 Result<std::vector<RowChange>> decode_row_changes(const Record& record, std::optional<uint64_t> tree_stamp) {
   std::vector<RowChange> changes;
-  std::optional<Bytes> old_value;
-  for (ByteSpan input = record.annotation; !input.empty();) {
-    const std::optional<AnnotationEntry> entry = take_entry(input);
-    if (!entry) {
-      return make_error(ErrorCode::kCorruption, "malformed annotation: scn={} remaining_size={}",
-                        record.header.scn, input.size());
-    }
-    if (entry->operation >= kRelocationOperation ||
-        tree_stamp.value_or(entry->tree_stamp) != entry->tree_stamp)
-      continue;
-    if (entry->operation == kOldValueOperation) {
-      (old_value ? *old_value : old_value.emplace()).append(entry->key);
-    } else {
-      RowChange& change =
-          changes.emplace_back(RowChange{entry->operation, entry->tree_stamp, Bytes(entry->key)});
-      if (!entry->stored_value.empty()) change.value = entry->stored_value;
-      change.old_value.swap(old_value);
-    }
-  }
-  try {
-    resolve_values(record, changes);
-  } catch (const TreeError& error) {
-    return make_error(error.get_code(), "malformed annotation: scn={}: {}", record.header.scn, error.what());
-  }
-  return changes;
+  return RowChangeReader::open_record(record, tree_stamp)
+      .and_then([&](const RowChangeReader& reader) {
+        return reader.visit_changes([&](RowChange change) { changes.push_back(std::move(change)); });
+      })
+      .map([&] { return std::move(changes); });
 }
 
 }  // namespace redoguard

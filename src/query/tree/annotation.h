@@ -2,7 +2,10 @@
 
 // A record's annotation lists its row changes in execution order, for reconciliation. Apply ignores it.
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -43,7 +46,22 @@ struct CatalogRowChange {
   std::optional<Bytes> value;
 };
 
-// `record` passed validate_records. `tree_stamp` selects the changes of one tree.
+// Decodes the row changes of a record one at a time, in about 12 bytes of memory per inserted row.
+class RowChangeReader {
+ public:
+  // The reader borrows `record`, which passed validate_records. `tree_stamp` selects the changes of one tree.
+  [[nodiscard]] static Result<RowChangeReader> open_record(const Record& record,
+                                                           std::optional<uint64_t> tree_stamp = {});
+  // May be repeated, with the same result. A default-constructed reader has no changes.
+  [[nodiscard]] Result<> visit_changes(absl::FunctionRef<void(RowChange)> visitor) const;
+
+ private:
+  struct State;
+
+  std::shared_ptr<const State> state_;
+};
+
+// All changes of a RowChangeReader.
 [[nodiscard]] Result<std::vector<RowChange>> decode_row_changes(const Record& record,
                                                                 std::optional<uint64_t> tree_stamp = {});
 
