@@ -47,6 +47,16 @@ void PageWriter::add_dirty_page(CachedPage& page, DirtyState state, Scn scn, dou
   list.pages.emplace_hint(list.pages.end(), std::pair(scn, page.page_id), &page);
 }
 
+void PageWriter::add_due_group(PageId group_start) {
+  if (due_groups_.size() >= cache_.get_capacity()) due_groups_.erase(due_groups_.begin());
+  due_groups_.insert(group_start);
+}
+
+void PageWriter::add_due_page(PageId page_id) {
+  if (due_page_ids_.size() >= cache_.get_capacity()) due_page_ids_.pop_front();
+  due_page_ids_.push_back(page_id);
+}
+
 void PageWriter::advance_redo_clock(double merged_period_count, uint64_t logged_size) {
   const ApplierSettings& settings = context_.settings;
   const double redo_step = merged_period_count - std::exchange(merged_period_count_, merged_period_count);

@@ -39,9 +39,10 @@ class PageWriter {
   void add_merging_page() { ++unwritten_count_; }
   void remove_merging_page() { --unwritten_count_; }
   // Writes the changed pages of the group before their period ends.
-  void add_due_group(PageId group_start) { due_groups_.insert(group_start); }
+  void add_due_group(PageId group_start);
   // The same for one page, once such pages fill a request.
-  void add_due_page(PageId page_id) { due_page_ids_.push_back(page_id); }
+  void add_due_page(PageId page_id);
+  [[nodiscard]] size_t get_due_entry_count() const { return due_groups_.size() + due_page_ids_.size(); }
   // `merged_period_count` as in ApplyBatch; `logged_size` is what the shard has added to the handoff log.
   void advance_redo_clock(double merged_period_count, uint64_t logged_size);
   void set_has_readers(bool has_readers) { has_readers_ = has_readers; }
@@ -114,6 +115,7 @@ class PageWriter {
   // and a successor has to read the redo since its format.
   DirtyList formatted_{DirtyState::kFormatted, 1.0 / 64};
   DirtyList changed_{DirtyState::kChanged, 1};
+  // These two are not drained while the oldest pages are due. An entry that is dropped only delays a write.
   absl::btree_set<PageId> due_groups_;
   std::deque<PageId> due_page_ids_;
   std::list<PendingWrite> writes_;
