@@ -191,3 +191,22 @@ def test_sql_frees_the_full_disk_of_the_synchronous_standby(start_cluster, volum
             connection.execute("INSERT INTO archive VALUES ('x')")
         connection.execute("DROP TABLE archive")
     wait_until(lambda: data_file.stat().st_blocks * 512 < 5_000_000, "the space of the archive")
+
+
+def test_seed_keeps_a_site_on_which_the_database_does_not_fit(start_cluster, volume):
+    cluster = start_cluster(instance_count=1, settings=FREQUENT_CHECKPOINTS)
+    volume.move_storage(cluster, "c.storage")
+    cluster.wait_for_primary("a")
+    cluster.run_dev("kill", "c.1")
+    volume.fill_space()
+    with cluster.connect("a.1") as connection:
+        connection.execute("CREATE TABLE archive (content text)")
+        for _ in range(100):
+            connection.execute("INSERT INTO archive VALUES (%s)", [os.urandom(400_000).hex()])
+        result = cluster.run_command("seed", "c", "--discard-data", "--timeout", "10s", check=False)
+        assert "the database does not fit on the volume of site c" in result.stderr
+        assert cluster.get_status()["sites"]["c"]["role"] != "empty"
+    (volume.mount_point / "filler").unlink()
+    cluster.run_dev("start", "c.1")
+    wait_until(lambda: cluster.get_status()["sites"]["c"]["free_disk_bytes"] > 2**30, "the free space")
+    cluster.run_command("seed", "c", "--discard-data")

@@ -34,8 +34,10 @@ void Dispatcher::add_request(CommitRequest request, CommitCallback callback, Tim
         "this instance is leaving its site, because it is stopping or is slower than the others");
   if (const char* reason = control_.find_refusal(get_task_kind(request.placement)))
     return replies_.send_failure(callback, CommitOutcome::kUnavailable, reason);
-  if (const auto reason =
-          control_.find_space_refusal(get_task_kind(request.placement), request.values.size()))
+  // The copies of a relocation must also leave the space that DROP TABLE needs.
+  if (const auto reason = control_.find_space_refusal(
+          request.placement.frees_space ? TaskKind::kWrite : get_task_kind(request.placement),
+          request.values.size()))
     return replies_.send_failure(callback, CommitOutcome::kUnavailable, reason->c_str());
   ClientTransaction& transaction = transactions_.add_transaction(
       request.values.empty() ? State::kAwaitingDispatch : State::kAwaitingFrame);

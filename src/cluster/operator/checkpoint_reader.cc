@@ -124,11 +124,13 @@ Result<Scn> CheckpointReader::verify_values(const std::vector<StreamRange>& rang
 
 Task<Result<>> CheckpointReader::verify_database(PageId page_limit) {
   source_.handle.checkpoint_scn.reset();
+  if (!are_pages_verified_) verified_page_count_ = 0;
   for (PageId next_page_id; !are_pages_verified_ && next_page_id < page_limit;) {
     const Result<std::vector<PageId>> page_ids = co_await list_pages(next_page_id, page_limit);
     if (!page_ids) co_return get_outcome(page_ids);
     const Result<> outcome = co_await verify_pages(*page_ids);
     if (!outcome) co_return outcome;
+    verified_page_count_ += page_ids->size();
   }
   are_pages_verified_ = true;
   const Result<> outcome = are_values_verified_ ? Result<>() : get_outcome(verify_values({}));

@@ -33,6 +33,7 @@ class CheckpointReader {
   Task<Result<>> verify_frames(const std::vector<StreamPosition>& starts,
                                const std::vector<StreamPosition>& ends);
   [[nodiscard]] bool is_database_verified() const { return are_pages_verified_ && are_values_verified_; }
+  [[nodiscard]] uint64_t get_verified_page_count() const { return verified_page_count_; }
 
   // Precedes the calls below. kCorruption if the redo of `checkpoint` needs a page that was found corrupt.
   Task<Result<>> select_checkpoint(Checkpoint checkpoint);
@@ -78,6 +79,7 @@ class CheckpointReader {
   Checkpoint checkpoint_;  // Selected only while the handle has its SCN.
   PageSet skipped_page_ids_;
   Scn consistent_scn_;
+  uint64_t verified_page_count_ = 0;  // By verify_database.
   bool are_pages_verified_ = false;
   bool are_values_verified_ = false;
   std::optional<ValueReader> value_reader_;

@@ -4,6 +4,7 @@
 
 #include "cluster/control/role_rules.h"
 #include "cluster/operator/pending_writes.h"
+#include "cluster/operator/seed_space.h"
 #include "cluster/operator/segment_transfer.h"
 #include "cluster/operator/target_export.h"
 #include "common/base/mutation.h"
@@ -257,6 +258,13 @@ Task<Result<>> attempt_seed(SiteCopy& copy) {
     // The check can take long enough for the target to become the primary.
     if (outcome) outcome = co_await fetch_sites(copy);
     if (!outcome) co_return explain_source_corruption(copy, outcome);
+    co_return co_await attempt_seed(copy);
+  }
+  if (!target.is_empty() && !copy.has_checked_space) {
+    outcome = co_await check_seed_space(copy);
+    copy.has_checked_space = outcome.has_value();
+    if (outcome) outcome = co_await fetch_sites(copy);
+    if (!outcome) co_return outcome;
     co_return co_await attempt_seed(copy);
   }
   if (is_comparison_due(copy)) {

@@ -61,6 +61,7 @@ struct SiteCopy {
   std::string lost_commit;
   std::unique_ptr<CheckpointReader> reader;  // Of the primary.
   bool is_source_redo_verified = false;
+  bool has_checked_space = false;
 };
 
 [[nodiscard]] bool is_redo_retained(const SiteStatus& source, const Checkpoint& checkpoint);

@@ -21,6 +21,8 @@ struct TableChecks {
   // used.
   std::function<Result<std::optional<Scn>>(const std::string& site, const std::vector<PageId>&)>
       find_unused_scn;
+  // Returns the size of the granules that rows of the site reference. Without it, that counts as 0.
+  std::function<Result<uint64_t>(const std::string& site)> measure_values;
   std::string_view reader_name = kVerificationReaderName;  // Of their holds.
 };
 

@@ -72,6 +72,18 @@ TEST_F(FullDiskTest, LargeFrameIsRecycledBelowTheMinimumRetention) {
   EXPECT_FALSE(site.get_status().view.is_disk_full);
 }
 
+TEST_F(FullDiskTest, ErasureForASeedNeedsNoSpace) {
+  ASSERT_TRUE(site.send_request(make_page_write({{1}}, 1)));
+  ASSERT_TRUE(write_checkpoint(append_frames(1)));
+  site.disk.set_capacity(0);
+  const uint64_t revision = site.set_role(SiteRole::kEmpty)->view.record.revision;
+  EXPECT_TRUE(site.send_request(ResetStreams{revision, {{}, {{}, {}}}, true}));
+  ASSERT_TRUE(site.process->is_alive()) << site.process->get_termination_reason();
+  ASSERT_TRUE(site.restart_storage());
+  EXPECT_TRUE(read_page({1}) == Bytes(kPageSize, '\0'));
+  EXPECT_TRUE(site.get_status().corruptions.is_empty());
+}
+
 TEST_F(FullDiskTest, UsableSizeExcludesHalfOfTheReserve) {
   set_free_size(3 * kMebibyte);
   EXPECT_EQ(site.get_status().view.usable_disk_size, 3 * kMebibyte - site.settings.reserved_disk_size / 2);

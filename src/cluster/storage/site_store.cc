@@ -37,7 +37,8 @@ SiteStore::SiteStore(DiskClient& disk, EventLoop& checksum_loop, PageService& pa
                     membership.get_view(),
                     [this] { flush_scheduler_.schedule_writes(); },
                     std::move(on_tail_change),
-                    [this](StreamIndex stream) { return streams_[stream].get_tail(); }},
+                    [this](StreamIndex stream) { return streams_[stream].get_tail(); },
+                    control_.checkpoint},
       flush_scheduler_(redo_context_, streams_),
       holds_(disk, control_, corruption_registry_),
       retention_(settings, control_, streams_),
@@ -95,6 +96,7 @@ Task<> SiteStore::recover_site() {
 // An absent segment counts as deleted, whereas an empty one is repaired from another site.
 Task<> SiteStore::replace_missing_segments(StreamIndex stream) {
   const SegmentMap& map = segments_.get_map();
+  recovered_starts_[stream] = streams_[stream].get_start().offset;
   for (RedoOffset offset = streams_[stream].get_start().offset; offset < streams_[stream].get_tail().offset;
        offset = map.get_segment_end(offset)) {
     if (map.find_slot(stream, offset)) continue;
@@ -184,6 +186,7 @@ Task<> SiteStore::finish_erasure() {
     if (*end == streams_[stream].get_start()) segments_.get_allocator().discard_spares();
     value_retention_.forget_releases();
     recycled_ends_[stream] = {};
+    recovered_starts_[stream] = {UINT64_MAX};
   }
   for (StreamIndex stream = 0; stream < kMaxStreamCount; ++stream) {
     if (!control_.find_erasure_end(stream)) continue;
@@ -530,7 +533,10 @@ Task<> SiteStore::delete_unneeded_segments(uint64_t missing_size) {
   ValueRetention::Deletion deletion = value_retention_.select_deletion(
       control_, retention_.get_retention_scn(holds, missing_size > 0), page_retention_scn);
   if (!deletion.pages.empty()) pages_.delete_pages({deletion.scn, std::move(deletion.pages)});
-  if (deletion.segments.empty()) co_return;
+  const bool ends_segment_loss = control_.slot_table.value.has_lost_segments &&
+                                 std::exchange(examined_release_scn_, deletion.scn) != deletion.scn &&
+                                 !has_lost_needed_segment();
+  if (deletion.segments.empty() && !ends_segment_loss) co_return;
   // Stored first, or a rewind after a crash could bring back rows whose values are gone.
   if (deletion.scn > control_.deletion_scn) {
     ControlRecord record = control_;
@@ -538,6 +544,27 @@ Task<> SiteStore::delete_unneeded_segments(uint64_t missing_size) {
     co_await store_control_record(record);
   }
   co_await segments_.delete_segments(deletion.segments);
+  if (!ends_segment_loss) co_return;
+  spdlog::warn("no row references a lost segment: scn={}", deletion.scn);
+  co_await finish_segment_repair();
+}
+
+bool SiteStore::has_lost_needed_segment() const {
+  const SegmentMap& map = segments_.get_map();
+  if (!value_retention_.has_release()) return true;
+  for (StreamIndex stream = 0; stream < control_.get_stream_count(); ++stream) {
+    for (const StreamRange& range :
+         value_retention_.list_needed_ranges(stream, streams_[stream].get_tail().offset)) {
+      for (RedoOffset start = map.get_segment_start(range.start); start < range.end;
+           start = map.get_segment_end(start)) {
+        // This process has deleted the other absent ones, which had no values.
+        const bool may_be_lost =
+            start < recovered_starts_[stream] || replaced_segments_.contains({stream, start});
+        if (may_be_lost && is_segment_lost({stream, start})) return true;
+      }
+    }
+  }
+  return false;
 }
 
 Task<> SiteStore::permit_page_deletion(Scn scn) {

@@ -77,6 +77,8 @@ class SiteStore {
   Task<> record_lost_segments();
   // `missing_size` is the disk space that the site must regain.
   Task<> delete_unneeded_segments(uint64_t missing_size);
+  // False if the last select_deletion would have selected every lost segment.
+  [[nodiscard]] bool has_lost_needed_segment() const;
 
   const StorageSettings& settings_;
   DiskClient& disk_;
@@ -98,6 +100,9 @@ class SiteStore {
   // Per stream, the segments before this offset are deleted or may hold values.
   std::array<RedoOffset, kMaxStreamCount> recycled_ends_{};
   std::set<ValuePosition> replaced_segments_;  // The starts of absent segments that have got an empty slot.
+  // Per stream, recovery has replaced the absent segments from this offset on.
+  std::array<RedoOffset, kMaxStreamCount> recovered_starts_{};
+  Scn examined_release_scn_;  // Of the last call of has_lost_needed_segment.
   TailRecorder tail_recorder_;
   uint64_t free_disk_size_ = 0;
 };

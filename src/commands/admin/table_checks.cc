@@ -57,6 +57,10 @@ TableChecks make_table_checks(const Config& config, Duration timeout) {
     return BlockingClient::create_client(config).and_then(
         [&](const auto& client) { return find_unused_scn(*client, site, page_ids, timeout); });
   };
+  checks.measure_values = [&config, timeout](const std::string& site) {
+    return BlockingClient::create_client(config).and_then(
+        [&](const auto& client) { return measure_referenced_granules(*client, site, timeout); });
+  };
   return checks;
 }
 

@@ -3,6 +3,7 @@
 #include "commands/tools/snapshot_hold.h"
 #include "query/collector/reference_scan.h"
 #include "query/tree/page_allocator.h"
+#include "query/tree/value_usage.h"
 
 namespace redoguard {
 namespace {
@@ -16,6 +17,36 @@ std::vector<TreeId> list_trees(const RunContext& run) {
   return trees;
 }
 
+// The held commit point of a site. Throws TreeError.
+class ApplierSnapshot {
+ public:
+  ApplierSnapshot(BlockingClient& client, const std::string& site, Duration timeout)
+      : view_(get_value_or_throw(client.send_request({site}, GetStorageStatus{}, timeout)).view),
+        applier_{site, view_.applier.instance, Service::kApplier},
+        scn_(fetch_published_scn(client, timeout)),
+        hold_(client, {applier_}, scn_, timeout),
+        pages_(open_applier_snapshot(view_, scn_, [this, &client, timeout](const GetPagesAsOf& request) {
+          return client.send_request(applier_, request, timeout);
+        })) {}
+
+  [[nodiscard]] Scn get_scn() const { return scn_; }
+  [[nodiscard]] const RunContext& get_context() const { return pages_.get_context(); }
+
+ private:
+  Scn fetch_published_scn(BlockingClient& client, Duration timeout) const {
+    const Scn scn =
+        get_value_or_throw(client.send_request(applier_, GetApplierStatus{}, timeout)).progress.published_scn;
+    if (scn != Scn{}) return scn;
+    throw TreeError(ErrorCode::kUnavailable, fmt::format("site {} has no commit point", applier_.site));
+  }
+
+  const SiteView view_;
+  const Address applier_;
+  const Scn scn_;
+  const SnapshotHold hold_;
+  SnapshotPageAccess pages_;
+};
+
 }  // namespace
 
 std::set<PageId> list_free_tree_pages(const RunContext& run) {
@@ -27,14 +58,8 @@ std::set<PageId> list_free_tree_pages(const RunContext& run) {
 
 Result<std::optional<Scn>> find_unused_scn(BlockingClient& client, const std::string& site,
                                            const std::vector<PageId>& page_ids, Duration timeout) try {
-  const SiteView view = get_value_or_throw(client.send_request({site}, GetStorageStatus{}, timeout)).view;
-  const Address applier{site, view.applier.instance, Service::kApplier};
-  const Scn scn =
-      get_value_or_throw(client.send_request(applier, GetApplierStatus{}, timeout)).progress.published_scn;
-  if (scn == Scn{}) return make_error(ErrorCode::kUnavailable, "site {} has no commit point", site);
-  const SnapshotHold snapshot_hold(client, {applier}, scn, timeout);
-  SnapshotPageAccess snapshot = open_applier_snapshot(
-      view, scn, [&](const GetPagesAsOf& request) { return client.send_request(applier, request, timeout); });
+  ApplierSnapshot snapshot(client, site, timeout);
+  const Scn scn = snapshot.get_scn();
   const RunContext& run = snapshot.get_context();
   const std::vector<PageRange> free_extent_pages = list_free_extent_pages(run);
   std::set<PageId> used_page_ids(page_ids.begin(), page_ids.end());
@@ -45,6 +70,20 @@ Result<std::optional<Scn>> find_unused_scn(BlockingClient& client, const std::st
   return make_error(error.get_code(), "cannot list the unused pages: {}", error.what());
 } catch (const sql::SqlError& error) {
   return make_error(ErrorCode::kCorruption, "cannot list the unused pages: {}", error.what());
+}
+
+Result<uint64_t> measure_referenced_granules(BlockingClient& client, const std::string& site,
+                                             Duration timeout) try {
+  ApplierSnapshot snapshot(client, site, timeout);
+  std::set<ValuePosition> starts;
+  uint64_t size = 0;
+  for (const auto& [key, live_size] : read_value_usage(snapshot.get_context()).usage) {
+    const StreamRange granule = get_granule(key.granule_start);
+    if (starts.insert(key.granule_start).second) size += granule.end.value - granule.start.value;
+  }
+  return size;
+} catch (const TreeError& error) {
+  return make_error(error.get_code(), "cannot read the value counters: {}", error.what());
 }
 
 }  // namespace redoguard

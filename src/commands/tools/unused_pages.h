@@ -15,4 +15,8 @@ namespace redoguard {
                                                          const std::vector<PageId>& page_ids,
                                                          Duration timeout);
 
+// The size of the granules that rows reference at the commit point of `site`.
+[[nodiscard]] Result<uint64_t> measure_referenced_granules(BlockingClient& client, const std::string& site,
+                                                           Duration timeout);
+
 }  // namespace redoguard

@@ -21,6 +21,7 @@ CommitRequest build_relocation_request(const sql::Table& table,
                         SharedBytes(std::move(values))};
   if (!relocations.empty())
     request.placement.add_row(sql::get_placement_stamp(table), relocations.front().key);
+  request.placement.frees_space = true;
   request.placement.is_background = true;
   return request;
 }

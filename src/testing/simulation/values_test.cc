@@ -298,6 +298,50 @@ TEST(ValuesTest, AStandbyWithAFullDiskThatLagsHoldsBackNoDeletion) {
   });
 }
 
+TEST(ValuesTest, AStandbyWhoseUnappliedRedoFillsItsDiskCatchesUp) {
+  check_value_scenario([](ValueScenario& scenario) {
+    scenario.commit_transaction({{"CREATE TABLE notes (id bigint PRIMARY KEY, content text)"}});
+    scenario.run_for(1s);
+    SimulatedDisk& disk = scenario.cluster.get_disk("c");
+    disk.set_capacity(disk.get_used_size() + 2 * kMebibyte);
+    disk.set_hanging(true, "data-");
+    scenario.commit_transaction(
+        {{"INSERT INTO notes SELECT id, repeat('x', 900) FROM generate_series(1, 200) id"}});
+    Scn scn;
+    for (uint64_t version = 0; version < 500; ++version)
+      scn =
+          scenario
+              .commit_transaction({{"UPDATE notes SET content = $1 WHERE id = 1", {std::to_string(version)}}})
+              .scn;
+    scenario.run_for(1s);
+    EXPECT_TRUE(scenario.get_storage_status("c").view.is_disk_full);
+    disk.set_hanging(false);
+    scenario.wait_until("the checkpoint of site c",
+                        [&] { return scenario.get_storage_status("c").checkpoint.scn >= scn; });
+    disk.set_capacity(SimulatedDisk::kDefaultCapacity);
+  });
+}
+
+TEST(ValuesTest, RelocationFreesAFullDisk) {
+  check_value_scenario(
+      [](ValueScenario& scenario) {
+        const Host host{"a", scenario.get_storage_status("a").view.applier.instance};
+        scenario.fill_table("documents");
+        scenario.run_for(2s);
+        stall_loop(scenario, host, "collector", 2s);
+        scenario.commit_transaction({{"DELETE FROM documents WHERE id % 8 <> 0"}});
+        scenario.run_for(1s);
+        SimulatedDisk& disk = scenario.cluster.get_disk("a");
+        disk.set_capacity(disk.get_used_size() + 700 * kKibibyte);
+        scenario.wait_until("a full disk",
+                            [&] { return scenario.get_storage_status("a").view.is_disk_full; });
+        scenario.wait_until(
+            "free space", [&] { return scenario.get_storage_status("a").free_disk_size > 1400 * kKibibyte; });
+        disk.set_capacity(SimulatedDisk::kDefaultCapacity);
+      },
+      Mutation::kNone, "", [](ClusterSettings& settings) { settings.storage.max_spare_redo_size = 0; });
+}
+
 // With a low retention limit, the redo of the relocation made each seed fail, also without any client.
 TEST(ValuesTest, RelocationPausesDuringASeed) {
   check_value_scenario(

@@ -216,6 +216,32 @@ TEST_F(LostSlotTableWriteTest, IsReportedUntilAnotherSiteRestoresTheValues) {
     EXPECT_TRUE(read_value(index) == expected_values[index]) << index;
 }
 
+TEST_F(LostSlotTableWriteTest, EndsWithoutAnotherSiteOnceNoRowReferencesTheLostValues) {
+  site.settings.reference_horizon = 8;
+  restart_and_open();
+  for (int count = 0; count < 2; ++count) {
+    append_frames(24);
+    recycle_redo(*this);
+  }
+  const auto release_values = [this](Scn scn, std::vector<StreamRange> referenced_ranges) {
+    ASSERT_TRUE(site.send_request(
+        ReleaseValues{view.applier.token, {1}, scn, std::move(referenced_ranges), view.record.revision}));
+    site.scheduler.run_for(200ms);
+  };
+  const ValuePosition lost = references[references.size() - 6].position;
+  const Scn scn = tails[0].scn;
+  ASSERT_TRUE(site.send_request(make_standby_hold(tails[0].offset, {scn.value - 1})));
+  release_values({scn.value - 1}, {{0, lost.offset, {lost.offset.value + 1}}});
+  EXPECT_TRUE(has_lost_segments());
+  release_values(scn, {});
+  EXPECT_TRUE(has_lost_segments()) << "another site's checkpoint still needs the value";
+  ASSERT_TRUE(site.send_request(make_standby_hold(tails[0].offset, scn)));
+  site.scheduler.run_for(200ms);
+  restart_and_open();
+  EXPECT_FALSE(has_lost_segments());
+  EXPECT_EQ(site.get_status().deletion_scn, scn);
+}
+
 TEST_F(LostSlotTableWriteTest, EndsWithASeed) {
   ASSERT_TRUE(has_lost_segments());
   const uint64_t revision = site.set_role(SiteRole::kEmpty)->view.record.revision;

@@ -18,6 +18,7 @@ struct LogRecord {
 // An entry lowers the SCN of a page that is deleted or rewound. Without a second copy, corruption of that
 // entry would restore the earlier one, and the page would count as a lost write.
 constexpr uint64_t kCopyCount = 2;
+constexpr uint64_t kErasureStepSize = 4 * kMebibyte;
 
 std::string get_file_name(uint64_t generation) { return fmt::format("page-scn-log-{}", generation % 2); }
 
@@ -106,10 +107,17 @@ Task<PageScnLog::Content> PageScnLog::open_files(PageScnLogPosition required_pos
   co_return Content{std::move(previous.versions), std::move(current.versions), is_complete};
 }
 
+// A removed file would need new space, which a full disk may refuse.
 Task<> PageScnLog::replace_files() {
   for (uint64_t generation = 0; generation < 2; ++generation) {
     const std::string name = get_file_name(generation);
-    co_await disk_.remove_file(name);
+    for (uint64_t offset = 0; offset < file_size_; offset += kErasureStepSize) {
+      const Bytes zeros(std::min(kErasureStepSize, file_size_ - offset), '\0');
+      const SharedBytes stored = co_await disk_.read_range(name, offset, zeros.size());
+      if (stored.get_span() == zeros) continue;
+      const SharedBytes data = disk_.gather_bytes(zeros);
+      co_await disk_.write_durably(name, offset, data);
+    }
   }
   co_await open_files({}, position_.generation);
 }

@@ -4,9 +4,7 @@ namespace redoguard::storage {
 
 void FlushScheduler::schedule_writes() {
   const StorageSettings& settings = context_.settings;
-  const SiteRecord& record = context_.view.record;
-  const bool is_lazy =
-      record.role == SiteRole::kStandby && record.configuration.synchronous_site != settings.site;
+  const bool is_lazy = context_.is_asynchronous_standby();
   uint64_t unscheduled_size = 0;
   for (const RedoStream& stream : streams_) unscheduled_size += stream.get_unscheduled_size();
   if (!is_lazy || unscheduled_size >= settings.lazy_flush_size) {

@@ -17,7 +17,13 @@ struct RedoContext {
   std::function<void()> on_acceptance;                   // A stream has frames to write.
   std::function<void(bool has_records)> on_tail_change;  // A stream has more durable frames.
   std::function<StreamPosition(StreamIndex)> get_tail;
+  const Checkpoint& checkpoint;        // Durable.
   bool are_appends_suspended = false;  // The role or epoch is changing.
+
+  [[nodiscard]] bool is_asynchronous_standby() const {
+    return view.record.role == SiteRole::kStandby &&
+           view.record.configuration.synchronous_site != settings.site;
+  }
 
   // Whether the frame is of a history that a cut has dropped. A closed or empty site may hold such frames,
   // because it gets the cuts before it is truncated.

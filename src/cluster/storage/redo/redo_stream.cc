@@ -75,6 +75,15 @@ bool RedoStream::is_writer(FencingToken token, std::optional<PeerId> peer) const
   return !peer || (peer == writer_peer_ && token == writer_token_ && check_token(token).has_value());
 }
 
+// Admission limits only the redo of a site for which commits wait. The stream with the lowest SCN continues
+// after the next checkpoint, because apply reaches its tail.
+bool RedoStream::must_wait_for_checkpoint() const {
+  const SiteView& view = context_.view;
+  if (!view.is_disk_full || view.record.role != SiteRole::kStandby) return false;
+  if (!context_.is_asynchronous_standby() && view.record.configuration.requires_standby()) return false;
+  return boundaries_.size() >= 2 && boundaries_[boundaries_.size() - 2].scn > context_.checkpoint.scn;
+}
+
 void RedoStream::open_stream(FencingToken token, PeerId peer, ResultCallback<StreamPosition> callback) {
   if (Result<> validity = check_token(token); !validity) return callback(tl::unexpected(validity.error()));
   requests_.enqueue_task(run_open(token, peer, std::move(callback)));
@@ -126,6 +135,9 @@ Task<> RedoStream::run_append(AppendFrames request, std::optional<PeerId> peer, 
   if (is_overloaded) {
     end = make_error(ErrorCode::kUnavailable, "append queue is full: thread={} max_queued_write_size={}",
                      stream_ + 1, context_.settings.max_queued_write_size);
+  } else if (!request.frames.empty() && must_wait_for_checkpoint()) {
+    end = make_error(ErrorCode::kDiskFull, "the disk is full, so redo waits for the checkpoint: thread={}",
+                     stream_ + 1);
   } else if (is_writer(request.token, peer) && !request.frames.empty()) {
     const ClusterConfiguration& configuration = context_.view.record.configuration;
     const auto validate = [frames = request.frames, database_id = configuration.database_id, stream = stream_,

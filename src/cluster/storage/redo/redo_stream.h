@@ -65,6 +65,8 @@ class RedoStream {
   [[nodiscard]] Result<> check_token(FencingToken token) const;
   // An empty `peer` is storage itself.
   [[nodiscard]] bool is_writer(FencingToken token, std::optional<PeerId> peer) const;
+  // Whether further redo could take the space that the checkpoint needs in order to free redo.
+  [[nodiscard]] bool must_wait_for_checkpoint() const;
   Task<> run_open(FencingToken token, PeerId peer, ResultCallback<StreamPosition> callback);
   Task<> run_append(AppendFrames request, std::optional<PeerId> peer, bool is_overloaded,
                     AppendCallbacks callbacks);

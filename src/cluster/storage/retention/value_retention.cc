@@ -93,4 +93,14 @@ ValueRetention::Deletion ValueRetention::select_deletion(const ControlRecord& co
   return deletion;
 }
 
+std::vector<StreamRange> ValueRetention::list_needed_ranges(StreamIndex stream, RedoOffset tail) const {
+  const RedoOffset checked_end = streams_[stream].checked_end;
+  std::vector<StreamRange> ranges{{stream, checked_end, tail}};
+  for (const StreamRange& range : release_->referenced_ranges) {
+    if (range.stream == stream && range.start < checked_end)
+      ranges.push_back({stream, range.start, std::min(range.end, checked_end)});
+  }
+  return ranges;
+}
+
 }  // namespace redoguard::storage

@@ -24,6 +24,9 @@ class ValueRetention {
   // SCN below `retention_scn`.
   [[nodiscard]] Deletion select_deletion(const ControlRecord& control, Scn retention_scn,
                                          Scn page_retention_scn);
+  [[nodiscard]] bool has_release() const { return release_.has_value(); }
+  // The ranges of `stream` before `tail` that the last select_deletion has kept. Requires has_release.
+  [[nodiscard]] std::vector<StreamRange> list_needed_ranges(StreamIndex stream, RedoOffset tail) const;
 
  private:
   struct StreamState {
