@@ -1,1 +1,2 @@
-redoguard_add_component(collector DEPENDS redoguard_fiber redoguard_program)
+redoguard_add_component(collector DEPENDS redoguard_fiber redoguard_program
+  TEST_DEPENDS redoguard_tree_testing)

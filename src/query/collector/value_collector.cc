@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "query/collector/counter_sampler.h"
 #include "query/collector/pending_change_monitor.h"
 #include "query/collector/purge_forecast.h"
 #include "query/collector/relocation_plan.h"
@@ -61,6 +62,10 @@ class ValueCollector::Implementation {
     ValuePosition window_start;
     std::optional<Scn> window_scn;   // Of the first release of this window after its last relocation.
     uint64_t earlier_live_size = 0;  // Of the windows before it.
+
+    CounterSampler sampler;
+    std::vector<StreamRange> unreferenced_segments;  // At the last sample.
+    bool are_counters_consistent = true;
 
     std::unique_ptr<RelocationScan> scan;
     bool is_scan_paused = false;
@@ -125,7 +130,8 @@ class ValueCollector::Implementation {
     term_.examination_time = site_.get_time() + scale_interval(settings_.release_interval);
     const int factor = term_.has_space ? kReleaseIntervalFactor : kLowSpaceIntervalFactor;
     if (site_.get_time() < term_.read_time + factor * term_.read_duration) return;
-    const std::vector<StreamRange> stored_ranges = list_value_segments(storage);
+    const std::vector<StreamRange> all_segments = list_segments();
+    const std::vector<StreamRange> stored_ranges = select_value_segments(all_segments, storage);
 
     const TimePoint start_time = site_.get_time();
     const CommitPoint commit_point = site_.get_commit_point(view);
@@ -134,23 +140,29 @@ class ValueCollector::Implementation {
     if (view.record.role == SiteRole::kPrimary) term_.pending_changes.read_changes(run);
     const UsageWindow window = read_value_usage(run, term_.window_start, settings_.max_counter_leaf_count);
     const uint64_t live_size = sum_counters(window.usage);
-    if (!term_.pending_release) {
-      term_.pending_release = ReleaseValues{
-          view.applier.token,   commit_point.epoch,
-          commit_point.scn,     list_referenced_ranges(window, term_.window_start, run.stream_count),
-          view.record.revision, list_deletable_pages(run)};
-      term_.release_time = start_time + scale_interval(settings_.release_delay);
-    }
+    std::vector<PageRange> deletable_pages;
+    if (!term_.pending_release) deletable_pages = list_deletable_pages(run);
     const std::vector<SegmentUsage> segments = list_segment_usage(window, term_.window_start, stored_ranges);
     // A stalled request says nothing about the cost.
     term_.read_duration = std::min(site_.get_time() - start_time, settings_.release_interval);
     term_.read_time = start_time;
 
+    std::vector<StreamRange> referenced_ranges =
+        list_referenced_ranges(window, term_.window_start, run.stream_count);
+    check_counters(run, window, referenced_ranges, all_segments);
+    if (!term_.are_counters_consistent) referenced_ranges = list_referenced_ranges({}, {}, run.stream_count);
+    if (!term_.pending_release) {
+      term_.pending_release =
+          ReleaseValues{view.applier.token,           commit_point.epoch,   commit_point.scn,
+                        std::move(referenced_ranges), view.record.revision, std::move(deletable_pages)};
+      term_.release_time = start_time + scale_interval(settings_.release_delay);
+    }
+
     if (!term_.window_scn) term_.window_scn = commit_point.scn;
     // While a lagging site or a snapshot holds back deletion, a relocation would only take more space.
     const bool is_deleted = storage.deletion_scn >= *term_.window_scn ||
                             std::ranges::count(segments, 0, &SegmentUsage::live_size) == 0;
-    if (view.record.role == SiteRole::kPrimary) {
+    if (view.record.role == SiteRole::kPrimary && term_.are_counters_consistent) {
       const RelocationLimits limits = update_limits(window.usage, storage);
       const std::vector<StreamRange>& relocated_ranges =
           term_.scan ? term_.scan->get_ranges() : limits.excluded_ranges;
@@ -165,7 +177,7 @@ class ValueCollector::Implementation {
       }
     }
     record_sizes(window, live_size, stored_ranges);
-    if (!term_.scan && is_deleted) advance_window(window, live_size);
+    if (!term_.scan && is_deleted && term_.are_counters_consistent) advance_window(window, live_size);
     if (view.record.role != SiteRole::kPrimary) return;
     term_.pending_changes.abort_abandoned_changes(site_, settings_.pending_change_timeout);
     release_spare_extents(run);
@@ -192,32 +204,48 @@ class ValueCollector::Implementation {
     get_value_or_throw(site_.send_storage_request(request));
   }
 
-  // The segments that are stored only for their values.
-  std::vector<StreamRange> list_value_segments(const StorageStatus& storage) {
+  std::vector<StreamRange> list_segments() {
     std::vector<StreamRange> ranges;
     for (ListSegments request;;) {
       const StoredRanges stored = get_value_or_throw(site_.send_storage_request(request));
       std::ranges::copy(stored.ranges, std::back_inserter(ranges));
-      if (!request.advance_past(stored)) break;
+      if (!request.advance_past(stored)) return ranges;
     }
+  }
+
+  // The segments that are stored only for their values.
+  static std::vector<StreamRange> select_value_segments(std::vector<StreamRange> ranges,
+                                                        const StorageStatus& storage) {
     std::erase_if(ranges, [&](const StreamRange& range) {
       return range.stream >= storage.streams.size() || range.end > storage.streams[range.stream].start.offset;
     });
     return ranges;
   }
 
-  // A wrong counter could release a referenced value, so a detectably wrong one stops all releases.
   static uint64_t sum_counters(const ValueUsage& usage) {
     uint64_t live_size = 0;
-    for (const auto& [key, size] : usage) {
-      if (size < 0) {
-        throw TreeError(ErrorCode::kCorruption,
-                        fmt::format("negative live size: size={} thread={} offset={} tree_stamp={}", size,
-                                    key.granule_start.stream + 1, key.granule_start.offset, key.tree_stamp));
-      }
-      live_size += size;
-    }
+    for (const auto& [key, size] : usage) live_size += std::max<int64_t>(size, 0);
     return live_size;
+  }
+
+  // Reads rows only if a release could delete a further segment, so an idle site reads none.
+  void check_counters(const RunContext& run, const UsageWindow& window,
+                      std::span<const StreamRange> referenced_ranges, std::span<const StreamRange> segments) {
+    std::vector<StreamRange> unreferenced_segments;
+    for (size_t index = 0; index + 1 < segments.size(); ++index) {
+      const bool has_tail = segments[index].stream != segments[index + 1].stream;
+      if (!has_tail && find_overlapping_range(referenced_ranges, segments[index]) == nullptr)
+        unreferenced_segments.push_back(segments[index]);
+    }
+    const bool is_sample_due = !std::ranges::includes(term_.unreferenced_segments, unreferenced_segments);
+    const std::optional<std::string> inconsistency = term_.sampler.find_inconsistency(
+        run, window, term_.window_start, is_sample_due ? settings_.scan_row_count : 0);
+    if (inconsistency && term_.are_counters_consistent) {
+      spdlog::error("values are not deleted, because their counters are inconsistent: {}", *inconsistency);
+      term_.pending_release.reset();
+    }
+    term_.are_counters_consistent = !inconsistency;
+    if (!inconsistency) term_.unreferenced_segments = std::move(unreferenced_segments);
   }
 
   void record_sizes(const UsageWindow& window, uint64_t live_size, std::span<const StreamRange> segments) {
@@ -238,7 +266,8 @@ class ValueCollector::Implementation {
 
   RelocationLimits update_limits(const ValueUsage& usage, const StorageStatus& storage) {
     const TimePoint now = site_.get_time();
-    RelocationLimits limits{storage.free_disk_size / kFreeSizeDivisor};
+    RelocationLimits limits{
+        std::min(storage.free_disk_size / kFreeSizeDivisor, storage.view.usable_disk_size)};
     std::erase_if(term_.retry_times, [&](const auto& entry) { return entry.second <= now; });
     for (const auto& [range, time] : term_.retry_times) limits.excluded_ranges.push_back(range);
 
