@@ -5,13 +5,13 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | Area | Lead |
 |---|---|
 | Storage | Clients get no backpressure from relocation, so they may write sparse segments faster than it frees them |
-| Storage | A full disk probably refuses the commits of a relocation too, so sparse segments would stay until space is added |
+| Storage | The [estimate for a merge of page SCNs](decisions/flushes-at-size.md) assumes dense page numbers. One writer uses an eighth of them, so a merge may rewrite eight times as much, and page writes wait when it falls behind |
+| Storage | After the drop of a 3 TB table, each release lists 3 million free extents, in a message of 48 MB |
 | Storage | The plan of a relocation assumes 32 MiB/s, but above 3 GiB of free space a scan moves 256 KiB per round trip. With a distant synchronous standby and a write load, the copies may be sparser than the originals |
 | etcd | A stale heartbeat made a member with an old disk panic, under a discarded variant of a fix. A reachable learner that is never promoted may block other members |
 | Commit path | Seen once: `no valid lease` on a healthy instance while the coordinator was paused repeatedly |
 | Commit path | Seen once in 11 runs: a one-row UPDATE waited 15 s behind a large transaction on other tables |
 | Snapshots | In one run with applier failures, 34 transactions got 72000 at an age of at least 5 s. Their age at the fault was not recorded. A standby instance that lacks storage for over 10 s during a promotion may lose its snapshots |
-| Apply | While the oldest list of changed pages is always due, `PageWriter::due_page_ids_` grows by 8 bytes per page and is never drained |
 | Network | `tcpi_delivery_rate` is the achieved rate, so small responses of storage stay compressed on a fast link, at about 9 µs per page. `tcpi_delivery_rate_app_limited` would tell |
 | Placement | In three runs at 60,000/s whose executor was not instance 1, the p99 was 19 to 34 ms instead of 8 to 13 |
 | Schema changes | Seen once: after SIGTERM during the abort of an online change, its constraint stayed enforced for 18.5 s instead of about 15 s |
@@ -20,10 +20,9 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | Maximum availability | At a load average up to 377: a receiver crash during a large frame degraded a healthy standby in 3 of 10 runs. Seen once each: a stalled apply worker took 2.9 s to degrade, and a stalled `storage-pages` loop never did |
 | etcd | In 1 of 3 runs with two witnesses, site c down and a slow leader, commits stopped for at least 7.8 s |
 | Rejoin | After forks, exports listed up to 168 rows that the final primary kept |
-| Exports | The export of one 2.3 GiB transaction took 10 GiB of memory, and automatic exports run inside storage |
 | etcd | On saturated cores the leader can still move to the distant site. Once, with 700 ms links to the leader, commits stopped for 11 s because no election was requested |
 | Backup | An increment still verifies all shared files of its directory. `verify` does not compare a reference's own checksum when its frame is intact, does not resume inside one table's indexes, and reads from the applier without throttling |
-| Random keys | A large UPDATE, a COPY of scattered keys and a DELETE that is not [prepared](decisions/prepared-deletes.md) lock whole buckets. A damaged page of a bucket stops inserts once its section needs a merge. The rows export prints all rows of a bucket with one changed page. The simulator's trees are too small to form buckets |
+| Random keys | A large UPDATE, a COPY of scattered keys and a DELETE that is not [prepared](decisions/prepared-deletes.md) lock whole buckets. A damaged page of a bucket stops inserts once its section needs a merge. The rows export prints all rows of a bucket with one changed page |
 
 ## Closed leads
 
