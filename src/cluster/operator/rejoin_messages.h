@@ -23,6 +23,7 @@ struct ExportChunk {
 struct ReadExportFile {
   static constexpr uint16_t kType = 711;
   using Response = ExportChunk;
+  static constexpr bool kIsBulk = true;
   std::string file_name;
   uint64_t offset = 0;
 };

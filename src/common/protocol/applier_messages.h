@@ -162,6 +162,7 @@ struct DescribedVersions {
 struct GetPagesAsOf {
   static constexpr uint16_t kType = 206;
   using Response = DescribedVersions;
+  static constexpr bool kIsBulk = true;
   FencingToken applier_token;
   Epoch epoch;
   std::vector<PageAsOf> pages;
@@ -191,6 +192,7 @@ struct PageDigests {
 struct GetPageDigests {
   static constexpr uint16_t kType = 207;
   using Response = PageDigests;
+  static constexpr bool kIsBulk = true;
   Scn scn;
   std::vector<PageRange> ranges;
 };

@@ -30,6 +30,7 @@ template <SourceRequest Request>
 struct SourceRead {
   static constexpr uint16_t kType = kSourceReadTypeOffset + Request::kType;
   using Response = typename Request::Response;
+  static constexpr bool kIsBulk = requires { requires Request::kIsBulk; };
   SourceHandle handle;
   Request request;
 };
@@ -39,6 +40,7 @@ template <SourceRequest Request>
 struct BackgroundRead {
   static constexpr uint16_t kType = 2 * kSourceReadTypeOffset + Request::kType;
   using Response = typename Request::Response;
+  static constexpr bool kIsBulk = requires { requires Request::kIsBulk; };
   Request request;
 };
 

@@ -129,6 +129,7 @@ struct OpenStream {
 struct AppendFrames {
   static constexpr uint16_t kType = 111;
   using Response = StreamPosition;
+  static constexpr bool kIsBulk = true;
   StreamIndex stream = 0;
   FencingToken token;
   SharedBytes frames;
@@ -170,7 +171,7 @@ struct FrameRange {
 struct ReadFrames {
   static constexpr uint16_t kType = 112;
   using Response = FrameRange;
-  static constexpr bool kHasLargeResponse = true;
+  static constexpr bool kIsBulk = true;
   StreamIndex stream = 0;
   RedoOffset offset;
   uint64_t max_size = 0;  // Counts stored bytes, whatever the layout of the response.
@@ -236,6 +237,7 @@ struct PageImages {
 struct ReadPages {
   static constexpr uint16_t kType = 120;
   using Response = PageImages;
+  static constexpr bool kIsBulk = true;
   std::vector<PageId> page_ids;
   // An applier sends its token: storage may have restarted with an old disk while its lease still holds.
   std::optional<FencingToken> token;
@@ -265,6 +267,7 @@ struct ListStoredPages {
 struct WritePages {
   static constexpr uint16_t kType = 121;
   using Response = EmptyResponse;
+  static constexpr bool kIsBulk = true;
   FencingToken token;
   // False: a crash leaves each page old or new. True: it may tear them, because redo after the checkpoint
   // formats them again.

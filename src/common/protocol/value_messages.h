@@ -25,6 +25,7 @@ struct StoredRanges {
 struct ReadValues {
   static constexpr uint16_t kType = 140;
   using Response = StreamBytes;
+  static constexpr bool kIsBulk = true;
   std::vector<ValueReference> references;
   bool omits_bytes = false;  // Only verifies and repairs the values, and fails if one stays damaged.
 };
@@ -71,6 +72,7 @@ struct ListSegments {
 struct ReadSegment {
   static constexpr uint16_t kType = 143;
   using Response = StreamBytes;
+  static constexpr bool kIsBulk = true;
   StreamRange range;
 };
 
@@ -94,6 +96,7 @@ struct VerifySegments {
 struct WriteSegment {
   static constexpr uint16_t kType = 144;
   using Response = EmptyResponse;
+  static constexpr bool kIsBulk = true;
   uint64_t record_revision = 0;
   ValuePosition position;
   SharedBytes bytes;

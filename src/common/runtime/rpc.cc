@@ -33,15 +33,15 @@ Connection& RpcClient::get_connection() {
   return *connection_;
 }
 
-uint64_t RpcClient::register_request(Duration timeout, bool has_large_response, ResponseHandler handler) {
-  const TimePoint deadline = loop_.get_time() + timeout;
+uint64_t RpcClient::register_request(Duration timeout, bool is_bulk, ResponseHandler handler) {
+  const TimePoint now = loop_.get_time();
+  const TimePoint deadline = now + timeout;
   if (!deadline_timer_->is_scheduled() || deadline < timer_deadline_) {
     timer_deadline_ = deadline;
     deadline_timer_->start_after(timeout);
   }
-  pending_requests_.emplace(
-      ++last_request_id_,
-      PendingRequest{deadline, std::move(handler), has_large_response ? timeout : 0s, get_read_count()});
+  if (is_bulk && bulk_progress_.request_count++ == 0) bulk_progress_.read_count = get_read_count();
+  pending_requests_.emplace(++last_request_id_, PendingRequest{now, timeout, is_bulk, std::move(handler)});
   return last_request_id_;
 }
 
@@ -55,6 +55,15 @@ void RpcClient::dispatch_message(const Message& message) {
   const auto request = pending_requests_.find(message.request_id);
   if (request == pending_requests_.end()) return;
   const ResponseHandler handler = std::move(request->second.handler);
+  if (bulk_progress_.request_count != 0) {
+    bulk_progress_.read_count = get_read_count();
+    bulk_progress_.answered_send_time =
+        std::max(bulk_progress_.answered_send_time, request->second.send_time);
+  }
+  if (request->second.is_bulk) {
+    --bulk_progress_.request_count;
+    bulk_progress_.time = loop_.get_time();
+  }
   pending_requests_.erase(request);
   if (message.type == kResponseMessageType) return handler(&message);
   const auto error = decode_message<Error>(message);
@@ -66,15 +75,32 @@ void RpcClient::reject_notification(uint16_t type, const Error& error) {
   fail_connection(ErrorCode::kUnavailable, "invalid notification");
 }
 
+void RpcClient::sample_bulk_progress() {
+  // A socket accepts a shorter queue even if the peer is dead.
+  constexpr size_t kMinQueuedSize = 4 * kMebibyte;
+  if (bulk_progress_.request_count == 0) return;
+  const size_t previous_size = std::exchange(bulk_progress_.queued_size, get_queued_size());
+  const uint64_t previous_count = std::exchange(bulk_progress_.read_count, get_read_count());
+  if (previous_count != get_read_count() ||
+      (previous_size >= kMinQueuedSize && get_queued_size() < previous_size))
+    bulk_progress_.time = loop_.get_time();
+}
+
+// Messages arrive in order. So if a request that was sent after `deadline` is answered, the server has not
+// answered `request` in time, whatever the link carries.
+TimePoint RpcClient::get_deadline(const PendingRequest& request) const {
+  const TimePoint deadline = request.send_time + request.timeout;
+  if (bulk_progress_.answered_send_time >= deadline) return deadline;
+  return std::max(request.send_time, bulk_progress_.time) + request.timeout;
+}
+
 void RpcClient::check_deadlines() {
   if (pending_requests_.empty()) return;
+  sample_bulk_progress();
   timer_deadline_ = TimePoint::max();
   const TimePoint now = loop_.get_time();
-  for (auto& [request_id, request] : pending_requests_) {
-    if (request.deadline <= now && std::exchange(request.read_count, get_read_count()) != get_read_count())
-      request.deadline = now + request.extension;
-    timer_deadline_ = std::min(timer_deadline_, request.deadline);
-  }
+  for (const auto& [request_id, request] : pending_requests_)
+    timer_deadline_ = std::min(timer_deadline_, get_deadline(request));
   if (timer_deadline_ <= now) return fail_connection(ErrorCode::kTimeout, "request timed out");
   deadline_timer_->start_after(timer_deadline_ - now);
 }
@@ -86,6 +112,7 @@ void RpcClient::fail_connection(ErrorCode code, std::string_view reason) {
   const auto state = state_;
   const auto failed_requests = std::exchange(pending_requests_, {});
   connection_.reset();
+  bulk_progress_ = {};
   if (state->close_handler) state->close_handler();
   for (const auto& [request_id, request] : failed_requests) {
     if (state->is_destroyed) return;

@@ -40,6 +40,10 @@ template <typename T>
   return decode_value<T>(message.header, message.payload, message.version);
 }
 
+// A request that can carry or return so many bytes that the rate of the link decides its duration.
+template <typename Request>
+concept BulkRequest = Request::kIsBulk;
+
 // A connection to one address that is opened on first use and again on the first use after it closes.
 // Destroying the client drops its pending callbacks; that is allowed inside a callback.
 class RpcClient {
@@ -47,18 +51,19 @@ class RpcClient {
   RpcClient(EventLoop& loop, Address address, uint64_t first_request_id = 1);
 
   // `callback` runs exactly once, never inside this call. A timeout closes the connection, which fails all
-  // other pending requests, so that a retry never queues behind a dead connection. If `Request` has a member
-  // kHasLargeResponse, only a whole `timeout` in which no byte arrives counts.
+  // other pending requests, so that a retry never queues behind a dead connection. While the bytes of any
+  // BulkRequest move, `timeout` restarts, unless a request that was sent after it had expired is answered.
   template <typename Request>
   void send_request(const Request& request, Duration timeout,
                     std::function<void(Result<typename Request::Response>)> callback) {
-    constexpr bool kHasLargeResponse = requires { Request::kHasLargeResponse; };
-    const uint64_t request_id = register_request(
-        timeout, kHasLargeResponse, [callback = std::move(callback)](const Result<const Message*>& response) {
-          if (!response) return callback(tl::unexpected(response.error()));
-          callback(decode_message<typename Request::Response>(**response));
-        });
+    const uint64_t request_id =
+        register_request(timeout, BulkRequest<Request>,
+                         [callback = std::move(callback)](const Result<const Message*>& response) {
+                           if (!response) return callback(tl::unexpected(response.error()));
+                           callback(decode_message<typename Request::Response>(**response));
+                         });
     send_encoded(get_connection(), Request::kType, request_id, request);
+    if constexpr (BulkRequest<Request>) bulk_progress_.queued_size = get_queued_size();
   }
 
   template <typename T>
@@ -90,10 +95,17 @@ class RpcClient {
  private:
   using ResponseHandler = std::function<void(const Result<const Message*>&)>;
   struct PendingRequest {
-    TimePoint deadline;
+    TimePoint send_time;
+    Duration timeout{};
+    bool is_bulk = false;
     ResponseHandler handler;
-    Duration extension{};  // Of `deadline`, whenever the connection has passed `read_count`.
-    uint64_t read_count = 0;
+  };
+  struct BulkProgress {
+    size_t request_count = 0;           // Of the pending bulk requests.
+    TimePoint time = TimePoint::min();  // When their bytes were last seen to move.
+    uint64_t read_count = 0;            // These two are samples of the connection.
+    size_t queued_size = 0;
+    TimePoint answered_send_time = TimePoint::min();  // The latest of all answered requests.
   };
   // Outlives the client while one of its callbacks runs.
   struct CallbackState {
@@ -103,9 +115,11 @@ class RpcClient {
   };
 
   Connection& get_connection();
-  uint64_t register_request(Duration timeout, bool has_large_response, ResponseHandler handler);
+  uint64_t register_request(Duration timeout, bool is_bulk, ResponseHandler handler);
   void dispatch_message(const Message& message);
   void reject_notification(uint16_t type, const Error& error);
+  void sample_bulk_progress();
+  [[nodiscard]] TimePoint get_deadline(const PendingRequest& request) const;
   void check_deadlines();
   void fail_connection(ErrorCode code, std::string_view reason);
 
@@ -117,6 +131,7 @@ class RpcClient {
   uint64_t last_request_id_;
   std::unique_ptr<Timer> deadline_timer_;
   TimePoint timer_deadline_;
+  BulkProgress bulk_progress_;
 };
 
 using PeerId = uint64_t;  // Identifies one accepted connection of an RpcServer.

@@ -10,6 +10,8 @@ namespace {
 
 // The read of a corrupt page waits for two requests.
 constexpr Duration kPageRequestTimeout = 1s;
+// A read of a corrupt page waits behind one such request of a larger search.
+constexpr size_t kMaxRequestedPageCount = 64;
 constexpr Duration kPageRepairInterval = 500ms;
 // Each replacement restarts the applier, which must make progress in between.
 constexpr Duration kPageReplacementInterval = 10s;
@@ -53,6 +55,7 @@ void PageRepairer::start_version_search(std::vector<PageVersion> versions,
 }
 
 void PageRepairer::continue_repairs() {
+  if (store_.get_corruption_registry().is_empty()) retried_page_count_ = kMaxRetriedPageCount;
   if (!context_.settings.repairs_pages || is_repairing_ || store_.get_corruption_registry().is_empty() ||
       context_.loop.get_time() < next_repair_time_ || context_.view.record.role < SiteRole::kStandby)
     return;
@@ -83,15 +86,20 @@ Task<std::optional<StorageStatus>> PageRepairer::fetch_source_status(const std::
 
 Task<> PageRepairer::fetch_stored_versions(std::string site, std::shared_ptr<VersionSearch> search) {
   const std::optional<StorageStatus> status = co_await fetch_source_status(site);
-  if (status && search->callback) {
+  for (auto next = search->versions.begin(); status && search->callback;) {
+    std::vector<PageVersion> versions;
+    for (; next != search->versions.end() && versions.size() < kMaxRequestedPageCount; ++next) {
+      if (!search->pages.contains(next->page_id)) versions.push_back(*next);
+    }
+    if (versions.empty()) break;
     SourceRead<ReadPages> read{{status->view.storage_start_id, status->view.record.revision},
                                {.skips_repair = true}};
-    for (const PageVersion& version : search->versions) read.request.page_ids.push_back(version.page_id);
+    for (const PageVersion& version : versions) read.request.page_ids.push_back(version.page_id);
     const auto response = send_request({site, {}, Service::kPageStorage}, read);
     const Result<PageImages> images = co_await response;
-    const bool is_complete = images && images->pages.size() == search->versions.size() * kPageSize;
-    for (size_t index = 0; is_complete && index < search->versions.size(); ++index) {
-      const auto [page_id, scn] = search->versions[index];
+    if (!images || images->pages.size() != versions.size() * kPageSize) break;
+    for (size_t index = 0; index < versions.size(); ++index) {
+      const auto [page_id, scn] = versions[index];
       const SharedBytes page = images->pages.get_slice(index * kPageSize, kPageSize);
       if (load_unaligned<PageHeader>(page.data()).scn == scn &&
           validate_page(page.get_span(), status->view.record.configuration.database_id, page_id))
@@ -159,7 +167,7 @@ Task<> PageRepairer::fetch_pages_as_of(const std::string& site, std::vector<Corr
 
 Task<> PageRepairer::run_repair() {
   is_repairing_ = true;
-  const Future<std::vector<CorruptPage>> retry = pages_.retry_repairs();
+  const Future<std::vector<CorruptPage>> retry = pages_.retry_repairs(retried_page_count_);
   std::vector<CorruptPage> pages = co_await retry;
   if (context_.loop.get_time() < next_replacement_time_) pages.clear();
   // Recovery expects no newer page, and no change before the checkpoint to be missing.
@@ -190,7 +198,13 @@ Task<> PageRepairer::run_repair() {
 // The new applier reads its checkpoint through the control queue, and so starts after the write.
 Task<> PageRepairer::replace_pages(Repair repair) {
   const StorageStatus status = store_.get_status();
-  if (status.checkpoint.scn > repair.scn) repair.pages.current_pages.clear();
+  if (!repair.pages.current_pages.empty()) {
+    // On a slow link, only a smaller transfer ends before the next checkpoint.
+    const bool is_outdated = status.checkpoint.scn > repair.scn;
+    retried_page_count_ = std::clamp<size_t>(is_outdated ? retried_page_count_ / 2 : retried_page_count_ * 2,
+                                             1, kMaxRetriedPageCount);
+    if (is_outdated) repair.pages.current_pages.clear();
+  }
   const size_t page_count = repair.pages.current_pages.size() + repair.pages.stored_versions.size();
   if (page_count != 0 && status.view.record.revision == repair.record_revision &&
       !has_unreliable_pages(status)) {

@@ -16,6 +16,8 @@ class PageRepairer {
   void continue_repairs();
 
  private:
+  static constexpr size_t kMaxRetriedPageCount = 1024;
+
   struct VersionSearch {
     std::vector<PageVersion> versions;  // Ascending.
     PageBatch pages;
@@ -51,6 +53,7 @@ class PageRepairer {
   SerialQueue& control_queue_;
   std::map<Address, RpcClient> clients_;
   bool is_repairing_ = false;
+  size_t retried_page_count_ = kMaxRetriedPageCount;  // The most that one repair covers.
   TimePoint next_repair_time_;
   TimePoint next_replacement_time_;
   TaskScope tasks_;

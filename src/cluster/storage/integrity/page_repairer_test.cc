@@ -1,5 +1,6 @@
 #include "cluster/storage/test_fixture.h"
 #include "common/protocol/applier_messages.h"
+#include "common/protocol/probe_messages.h"
 
 namespace redoguard::storage {
 namespace {
@@ -51,6 +52,31 @@ class PageRepairTest : public StandbyTest {
     ASSERT_TRUE(site.send_request(RecordSkippedChanges{view.applier.token, {{{1}, {3}}}}));
     ASSERT_TRUE(store_checkpoint(*this, {4}, {5}));
   }
+  // Stores version 1 of further pages on both sites, and corrupts them on this one.
+  std::vector<PageId> create_corrupt_pages(uint64_t page_count) {
+    std::vector<PageId> page_ids;
+    while (page_ids.size() < page_count) {
+      std::vector<PageId> batch(16);
+      for (PageId& page_id : batch) page_id = page_ids.emplace_back(page_ids.size() + 3);
+      for (TestStandby* standby : {static_cast<TestStandby*>(this), &peer}) {
+        WritePages write = standby->make_page_write(batch, 1);
+        write.is_urgent = true;
+        EXPECT_TRUE(standby->site.send_request(write));
+      }
+    }
+    EXPECT_TRUE(store_checkpoint(*this, {2}, {2}));
+    for (const PageId page_id : page_ids) {
+      const uint64_t offset = page_id.value * kPageSize;
+      const uint64_t file_size = site.settings.data_file_size;
+      site.disk.flip_bit(fmt::format("data-{:06}", offset / file_size), offset % file_size + 100);
+    }
+    return page_ids;
+  }
+  void limit_peer_link(uint64_t bandwidth) {
+    const auto bottleneck = std::make_shared<Bottleneck>(Bottleneck{bandwidth});
+    for (const Host& source : {Host{"b"}, Host{"b", {1}}})
+      site.environment->get_network().get_link(source, {"a"}).bottleneck = bottleneck;
+  }
   bool is_corrupt() { return !site.get_status().corruptions.is_empty(); }
 
   TestStandby peer{TestSite(site, "b")};
@@ -89,6 +115,38 @@ TEST_F(PageRepairTest, RepairsOnceTheOtherSiteReturns) {
   site.scheduler.run_for(2s);
   EXPECT_FALSE(is_corrupt());
   EXPECT_EQ(site.get_status().view.applier.token, view.applier.token);
+}
+
+TEST_F(PageRepairTest, RepairsManyPagesOverASlowLinkWithoutReportingAStalledDisk) {
+  const std::vector<PageId> page_ids = create_corrupt_pages(1024);
+  peer.site.crash_storage();
+  ASSERT_TRUE(site.send_request(ReadPages{page_ids}));
+  limit_peer_link(kMebibyte);
+  ASSERT_TRUE(peer.site.start_storage());
+  for (int second = 0; second < 12; ++second) {
+    site.scheduler.run_for(1s);
+    EXPECT_TRUE(site.send_request(ProbeDataFiles{})) << "second=" << second;
+  }
+  EXPECT_FALSE(is_corrupt());
+}
+
+TEST_F(PageRepairTest, RepairsSkippedChangesOverASlowLinkBetweenFrequentCheckpoints) {
+  const std::vector<PageId> page_ids = create_corrupt_pages(256);
+  peer.site.crash_storage();
+  ASSERT_TRUE(site.send_request(ReadPages{page_ids, view.applier.token}));
+  RecordSkippedChanges skipped{view.applier.token};
+  for (const PageId page_id : page_ids) skipped.changes.push_back({page_id, {3}});
+  ASSERT_TRUE(site.send_request(skipped));
+  limit_peer_link(kMebibyte);
+  ASSERT_TRUE(peer.site.start_storage());
+  peer.join_and_open();
+  start_peer_applier(9);
+  for (Scn scn{4}; scn.value < 120 && is_corrupt(); ++scn.value) {
+    view = site.get_status().view;
+    std::ignore = store_checkpoint(*this, scn, scn);
+    site.scheduler.run_for(1s);
+  }
+  EXPECT_FALSE(is_corrupt());
 }
 
 TEST_F(PageRepairTest, TakesNoCorruptPageAndNoneOfAnotherEpoch) {

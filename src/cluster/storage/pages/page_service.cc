@@ -101,9 +101,10 @@ void PageService::enable_repair(
   page_loop_.post_task([=, this] { store_.enable_repair(start_fetch); });
 }
 
-Future<std::vector<CorruptPage>> PageService::retry_repairs() {
+Future<std::vector<CorruptPage>> PageService::retry_repairs(size_t max_count) {
   Future<std::vector<CorruptPage>> result;
-  page_loop_.post_task([this, result] { tasks_.start_task(report_result(store_.retry_repairs(), result)); });
+  page_loop_.post_task(
+      [=, this] { tasks_.start_task(report_result(store_.retry_repairs(max_count), result)); });
   return result;
 }
 

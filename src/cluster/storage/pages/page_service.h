@@ -23,7 +23,7 @@ class PageService {
   // See PageStore for these three. `fetch_versions` and its callback run on the main loop.
   void enable_repair(
       std::function<void(std::vector<PageVersion>, std::function<void(PageBatch)>)> fetch_versions);
-  Future<std::vector<CorruptPage>> retry_repairs();
+  Future<std::vector<CorruptPage>> retry_repairs(size_t max_count);
   Future<bool> replace_corrupt_pages(ReplacementPages pages);
   void route_requests(RequestRouter& router);
   void set_writer(std::optional<FencingToken> token, DatabaseId database_id, bool is_applier);

@@ -8,7 +8,6 @@ namespace {
 constexpr size_t kMaxConcurrentReadCount = 4096;
 constexpr Duration kStalledRequestAge = 5s;
 constexpr uint64_t kScanPageCount = 128;
-constexpr size_t kMaxRetriedPageCount = 1024;
 constexpr Duration kScanInterval = 1ms;
 constexpr const char* kIncompleteIndexMessage =
     "the disk lost page SCNs, so any page may be outdated: files=page-scn-log-*,page-scn-manifest-*";
@@ -242,7 +241,8 @@ Task<> PageStore::run_probe(ResultCallback<EmptyResponse> callback) {
   const std::vector<PageId> page_ids{
       PageId{}, PageId{++probe_count_ * kStride % std::max<uint64_t>(files_.get_page_limit().value, 1)}};
   co_await read_stored_pages(page_ids);
-  TimePoint start_time = reads_.empty() ? loop_.get_time() : reads_.front().start_time;
+  const auto oldest_read = std::ranges::find(reads_, false, &PendingRead::is_remote);
+  TimePoint start_time = oldest_read == reads_.end() ? loop_.get_time() : oldest_read->start_time;
   if (is_writing_ || (!unfinished_batch_.empty() && !is_batch_restored_))
     start_time = std::min(start_time, batch_start_time_);
   if (const Duration age = loop_.get_time() - start_time; age >= kStalledRequestAge)
@@ -363,7 +363,7 @@ Task<> PageStore::restore_versions(std::vector<PageVersion> versions) {
   const uint64_t writer_sequence = writer_sequence_;
   const auto read = reads_.emplace(reads_.end());
   for (const PageVersion& version : versions) read->page_ids.push_back(version.page_id);
-  read->start_time = loop_.get_time();
+  read->is_remote = true;
   add_replacements(*read);
   const Future<PageBatch> fetch = fetch_versions_(std::move(versions));
   PageBatch pages = co_await fetch;
@@ -398,10 +398,9 @@ void PageStore::enqueue_repair(const PageBatch& pages) {
                 });
 }
 
-Task<std::vector<CorruptPage>> PageStore::retry_repairs() {
-  const std::vector<PageId> page_ids =
-      invalid_pages_.list_corrupt_pages(next_retried_page_id_, kMaxRetriedPageCount);
-  next_retried_page_id_ = {page_ids.size() < kMaxRetriedPageCount ? 0 : page_ids.back().value + 1};
+Task<std::vector<CorruptPage>> PageStore::retry_repairs(size_t max_count) {
+  const std::vector<PageId> page_ids = invalid_pages_.list_corrupt_pages(next_retried_page_id_, max_count);
+  next_retried_page_id_ = {page_ids.size() < max_count ? 0 : page_ids.back().value + 1};
   co_await read_checked_pages(page_ids, nullptr, true);
   const std::vector<ScnRange> ranges = co_await scn_index_.find_expected_scns(page_ids);
   std::vector<CorruptPage> pages;

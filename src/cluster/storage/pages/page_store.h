@@ -66,8 +66,8 @@ class PageStore {
   Task<> delete_pages(std::vector<PageId> page_ids, Scn max_scn);
   // Lets each read replace its corrupt pages with the versions that were written last. See PageRepairer.
   void enable_repair(VersionFetcher fetch_versions) { fetch_versions_ = std::move(fetch_versions); }
-  // Reads the next corrupt pages again, and returns those that stay corrupt.
-  Task<std::vector<CorruptPage>> retry_repairs();
+  // Reads the next `max_count` corrupt pages again, and returns those that stay corrupt.
+  Task<std::vector<CorruptPage>> retry_repairs(size_t max_count);
   // Writes those of `pages` that are still invalid. Requires that no applier has started since set_writer.
   Task<> replace_corrupt_pages(ReplacementPages replacement);
   // Changes with the token.
@@ -99,6 +99,7 @@ class PageStore {
     // Pages that were written during the read, which replace what the disk returns.
     absl::btree_map<size_t, SharedBytes> replacements;
     bool overlaps_discard = false;
+    bool is_remote = false;  // From another site, so its duration says nothing about the disk.
     TimePoint start_time;
   };
   struct StoredPages {
