@@ -297,15 +297,36 @@ void add_standby_delay(Scenario& scenario, Duration delay) {
 }
 
 TEST(WriteGrantTest, GrantsAreExtendedWhenEveryLinkIsLate) {
+  for (const Duration delay : {300ms, 800ms}) {
+    check_scenario([&](Scenario& scenario) {
+      scenario.workload.stop_clients();
+      settle_cluster(scenario);
+      add_standby_delay(scenario, delay);
+      scenario.run_for(3s);
+      scenario.cluster.get_store().start_outage(4s);
+      require_all_writable(scenario, "a", 2s);
+      EXPECT_TRUE(scenario.workload.wait_for_commit(1500ms));
+      add_standby_delay(scenario, -delay);
+    });
+  }
+}
+
+TEST(WriteGrantTest, StatementThatTheStandbyIsOffWaitsForTheLongestGrant) {
   check_scenario([](Scenario& scenario) {
     scenario.workload.stop_clients();
     settle_cluster(scenario);
-    add_standby_delay(scenario, 300ms);
+    set_city_isolation(scenario, true);
+    scenario.cluster.stop_host({"b"});
     scenario.run_for(2s);
-    scenario.cluster.get_store().start_outage(4s);
-    require_all_writable(scenario, "a", 2s);
-    EXPECT_TRUE(scenario.workload.wait_for_commit(1500ms));
-    add_standby_delay(scenario, -300ms);
+    FailoverOptions options = kForcedOptions;
+    options.storage_off_sites = {"b"};
+    scenario.cluster_operator.start_failover("c", options);
+    scenario.run_until_primary("c");
+    scenario.cluster.start_host({"b"});
+    set_city_isolation(scenario, false);
+    scenario.cluster_operator.wait_for_status();
+    const EpochRecord& epoch = scenario.cluster_operator.get_status().state.record->get_epoch(Epoch{2});
+    EXPECT_GT(epoch.cut_time - epoch.fenced_time, kWriteGrantDuration + kMaxWriteGrantExtension);
   });
 }
 
