@@ -33,7 +33,7 @@ Verdicts: **corrected** in this review; **earlier**, already resolved; **open**,
 | 21 | One round trip runs once and never gets 40001, beside exceptions | "Once" is corrected. "Never" stays, and its exceptions are open known issues |
 | 22 | No session function in a write, but triggers use them | Corrected (run). A function may; the statement itself gets 0A000 |
 | 23 | Every type has arrays and a binary format, except enums and domains | Corrected (run) |
-| 24 | No sequence value repeats, but a forward `setval` can overlap | **Open (run)**: [a new bug](../bugs/open-forward-setval-repeats-values.md). Two copies of a disk are two databases, so that part stands |
+| 24 | No sequence value repeats, but a forward `setval` can overlap | **Fixed since (run)**: [a new bug](../bugs/forward-setval-repeats-values.md). Two copies of a disk are two databases, so that part stands |
 | 25 | `snapshot_retention` as the duration of a dump | Corrected |
 | 26 | Dumps move a database, but change `IMMUTABLE` and comments, and fail on one view | `IMMUTABLE` is kept (run), so that sentence is corrected. The view was fixed earlier. Overloads still share a comment (run), a stated difference |
 | 27 | Catalog queries have every construct, but no repeated subquery | Earlier (run). Both forms work |

@@ -122,17 +122,3 @@ def test_user_schema_of_another_session_is_found(shared_cluster):
         administrator.execute("DROP SCHEMA late_owner; DROP ROLE late_owner")
     if schema != "late_owner":
         raise DifferenceFound(f"current_schema={schema}")
-
-
-@pytest.mark.xfail(strict=True, raises=DifferenceFound, reason="an older snapshot continues its numbering")
-def test_forward_setval_repeats_no_value(shared_cluster):
-    with shared_cluster.connect() as reader, shared_cluster.connect() as administrator:
-        administrator.execute("CREATE SEQUENCE advanced_ids; CREATE TABLE advanced_rows (id int)")
-        reader.execute("BEGIN; SELECT count(*) FROM advanced_rows")
-        administrator.execute("SELECT setval('advanced_ids', 100)")
-        first_value = administrator.execute("SELECT nextval('advanced_ids')").fetchone()
-        values = reader.execute("SELECT nextval('advanced_ids') FROM generate_series(1, 200)").fetchall()
-        reader.execute("COMMIT")
-        administrator.execute("DROP SEQUENCE advanced_ids; DROP TABLE advanced_rows")
-    if first_value in values:
-        raise DifferenceFound(f"nextval returned {first_value} twice")

@@ -50,6 +50,23 @@ TEST_F(SequenceTest, OldSnapshotTakesValuesOfTheCurrentDefinition) {
   }
 }
 
+TEST_F(SequenceTest, OldSnapshotTakesNoValueAfterASetval) {
+  first_->run_query("CREATE SEQUENCE numbers");
+  int value = 0;
+  for (const int setval_count : {1, 2}) {
+    first_->run_query("BEGIN; SELECT * FROM accounts");
+    for (int count = 0; count < setval_count; ++count)
+      second_->run_query(fmt::format("SELECT setval('numbers', {})", value += 100));
+    EXPECT_THAT(first_->run_query("SELECT max(nextval('numbers')) FROM generate_series(1, 500)"),
+                EndsWith("E(40001) Z(E)"));
+    first_->run_query("ROLLBACK");
+    EXPECT_THAT(first_->run_query("SELECT nextval('numbers')"), HasSubstr(fmt::format("D({})", value + 1)));
+  }
+  first_->run_query("BEGIN; SELECT setval('numbers', 1000)");
+  first_->run_query("SELECT setval('numbers', 2000)");
+  EXPECT_THAT(first_->run_query("SELECT nextval('numbers')"), HasSubstr("D(2001)"));
+}
+
 TEST_F(SequenceTest, UncommittedDefinitionAppliesButCannotMoveTheSequenceBack) {
   first_->run_query("CREATE SEQUENCE numbers");
   first_->run_query("SELECT nextval('numbers')");

@@ -62,6 +62,12 @@ bool SequenceAllocator::is_busy(uint64_t sequence_id, ByteSpan sequence) {
          (!found->second.waiters.empty() || found->second.reserved_count >= kMinBusyValueCount);
 }
 
+bool SequenceAllocator::is_replaced(uint64_t sequence_id) {
+  const std::lock_guard lock(mutex_);
+  const auto found = blocks_.find(sequence_id);
+  return found != blocks_.end() && found->second.is_replaced;
+}
+
 void SequenceAllocator::reserve_values(Engine& engine, uint64_t sequence_id, ByteSpan sequence,
                                        bool may_be_uncommitted, uint64_t generation,
                                        std::function<void(CommitResult)> callback) {
@@ -110,6 +116,7 @@ void SequenceAllocator::finish_reservation(uint64_t sequence_id, ByteSpan reques
     block.sequence = std::move(reservation.sequence);
     block.sequence_hash = std::hash<ByteSpan>()(block.sequence);
     block.values = reservation.values;
+    block.is_replaced = reservation.is_replaced;
   }
   block.reserved_count = block.values.count;
   const std::vector<std::function<void(CommitResult)>> waiters = std::exchange(block.waiters, {});

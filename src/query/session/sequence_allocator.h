@@ -28,6 +28,8 @@ class SequenceAllocator : public std::enable_shared_from_this<SequenceAllocator>
   void discard_values(uint64_t sequence_id);
   // Whether the values of another reservation would soon be used.
   [[nodiscard]] bool is_busy(uint64_t sequence_id, ByteSpan sequence);
+  // Whether a reservation has found that setval or a restart has replaced that numbering.
+  [[nodiscard]] bool is_replaced(uint64_t sequence_id);
   // Reserves values unless some remain. `callback` gets the result on any thread; other sessions may have
   // taken the values by then. See sql::reserve_current_values for `may_be_uncommitted`.
   void reserve_values(Engine& engine, uint64_t sequence_id, ByteSpan sequence, bool may_be_uncommitted,
@@ -49,6 +51,7 @@ class SequenceAllocator : public std::enable_shared_from_this<SequenceAllocator>
     sql::SequenceRange values;
     uint64_t reserved_count = 0;
     TimePoint reservation_time;
+    bool is_replaced = false;
     std::vector<std::function<void(CommitResult)>> waiters;  // Not empty during a reservation.
   };
 

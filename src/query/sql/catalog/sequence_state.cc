@@ -41,6 +41,16 @@ std::optional<NamedSequence> find_committed_sequence(TreeStore& store, const Nam
   return std::nullopt;
 }
 
+// Whether another numbering has taken the name of `sequence`, which has no committed definition.
+bool is_numbering_replaced(TreeStore& store, const NamedSequence& sequence, bool may_be_uncommitted) {
+  const std::optional<CatalogObject> named =
+      CatalogResolver({}, make_row_reader(store)).find_object(ObjectKind::kSequence, sequence.name);
+  if (!named || named->name.kind != ObjectKind::kSequence) return false;
+  const auto committed = decode_record<SequenceDefinition>(named->definition);
+  return may_be_uncommitted ? committed.previous_id == sequence.definition.id
+                            : committed.id != sequence.definition.previous_id;
+}
+
 // Positions are those of sequence_share.h.
 struct RemainingPositions {
   SequenceState state;
@@ -135,17 +145,19 @@ SequenceRange reserve_sequence_values(TreeStore& store, const SequenceDefinition
 SequenceReservation reserve_current_values(TreeStore& store, const NamedSequence& sequence,
                                            bool may_be_uncommitted, uint64_t max_count,
                                            const HistoryBranch& branch) {
-  const NamedSequence committed = find_committed_sequence(store, sequence).value_or(sequence);
+  const std::optional<NamedSequence> found = find_committed_sequence(store, sequence);
+  const bool is_replaced = !found && is_numbering_replaced(store, sequence, may_be_uncommitted);
+  const NamedSequence& committed = found ? *found : sequence;
   if (!may_be_uncommitted)
-    return {reserve_sequence_values(store, committed.definition, max_count, branch),
-            encode_record(committed)};
+    return {reserve_sequence_values(store, committed.definition, max_count, branch), encode_record(committed),
+            is_replaced};
   constexpr std::string_view kFeature =
       "nextval that moves a sequence back, in the transaction that has altered it";
   SequenceDefinition definition = sequence.definition;
   if ((definition.increment > 0) != (committed.definition.increment > 0)) throw_unsupported(kFeature);
   definition.is_cyclic &= committed.definition.is_cyclic;
   try {
-    return {reserve_sequence_values(store, definition, max_count, branch), encode_record(sequence)};
+    return {reserve_sequence_values(store, definition, max_count, branch), encode_record(sequence), is_replaced};
   } catch (const SqlError& error) {
     if (error.code == sqlstate::kSequenceGeneratorLimitExceeded && sequence.definition.is_cyclic)
       throw_unsupported(kFeature);

@@ -1,0 +1,14 @@
+# A forward `setval` repeated values
+
+**Found by** a model that checked the manual against the product. Session A begins a transaction and reads a table. Session B runs `setval('s', 5000)` and gets 5001. A then takes 6,000 values, 5001 among them, and commits.
+
+**Cause.** `setval` starts a new numbering. A transaction with an older snapshot kept reserving blocks in the earlier one, which has no upper bound. Only a write was refused at its commit.
+
+**Fix.** A reservation reports that its numbering has been replaced, and `nextval` on a snapshot then gets 40001. A transaction of one round trip repeats by itself.
+
+| Option | Why not |
+|---|---|
+| Serve the old snapshot from the new numbering | An outdated cached plan would take the first new value and leave a gap, so the next insert after `setval(s, 100)` could get 102 |
+| Fail the reservation itself | A statement with an outdated plan must reach the writer, which is what replaces that plan |
+
+**Test.** `OldSnapshotTakesNoValueAfterASetval`.
