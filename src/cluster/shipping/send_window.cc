@@ -63,6 +63,10 @@ void SendWindow::discard_samples(uint64_t in_flight_size) {
   drain_time_.reset();
 }
 
+void SendWindow::restart_growth() {
+  if (in_flight_size_ > kMinWindowSize) size_ = kMinWindowSize;
+}
+
 void SendWindow::drain_if_congested() {
   if (const auto rate = std::exchange(congested_rate_, std::nullopt)) drain_ = Drain{*rate};
 }

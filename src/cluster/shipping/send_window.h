@@ -25,6 +25,8 @@ class SendWindow {
   void record_delivery(TimePoint now, uint64_t in_flight_size);
   // Like record_delivery, for bytes that were lost or abandoned.
   void discard_samples(uint64_t in_flight_size);
+  // The bytes in flight will be sent again, perhaps on a path with less capacity than the measured one.
+  void restart_growth();
   // Only an empty link shows whether a delay is a queue or a longer path. So all senders that may share the
   // link call this together, once per kDrainInterval. It leaves a congested link idle for three round trips.
   void drain_if_congested();

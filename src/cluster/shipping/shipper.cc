@@ -239,6 +239,9 @@ void Shipper::rewind_cursors() {
   for (auto& [stream, cursor] : cursors_) {
     if (cursor.acknowledged) cursor.sent_offset = cursor.acknowledged->received_offset;
   }
+  // A whole window could delay the probes of the new route, and so cause the next change. Commits wait for
+  // the synchronous standby, whose BacklogLimit already follows the rate of its link.
+  if (!acknowledgement_.is_synchronous) window_.restart_growth();
   window_.discard_samples(0);
   send_chunks();
 }

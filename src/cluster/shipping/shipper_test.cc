@@ -204,6 +204,22 @@ TEST_F(ShipperTest, DistantStandbyCatchesUpAtTheBandwidthWithAShortQueue) {
   expect_each_byte_shipped_once_and_directly();
 }
 
+TEST_F(ShipperTest, RouteChangeOnSaturatedLinksCausesNoSeriesOfChanges) {
+  constexpr uint64_t kBandwidth = 2 * kMebibyte;
+  set_round_trip(30ms);
+  for (uint32_t instance = 1; instance <= kInstanceCount; ++instance) {
+    bottleneck_ = std::make_shared<Bottleneck>();
+    limit_bandwidth(kBandwidth, instance);
+  }
+  standby_.set_synchronous(needs_credit_ = false);
+  run_load(1s);
+  // The first window of one instance delays its probes, so it changes to the link of a peer.
+  instances_[0].write_frame(2 * kMebibyte, false);
+  run_load(300ms);
+  const double rate = run_load(10s, 12 * kKibibyte);
+  EXPECT_GT(rate, 0.8 * kInstanceCount * kBandwidth);
+}
+
 TEST_F(ShipperTest, WindowGrowsWhenThePathBecomesLonger) {
   run_load(100ms);
   set_round_trip(100ms);
