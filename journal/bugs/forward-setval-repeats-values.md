@@ -10,5 +10,6 @@
 |---|---|
 | Serve the old snapshot from the new numbering | An outdated cached plan would take the first new value and leave a gap, so the next insert after `setval(s, 100)` could get 102 |
 | Fail the reservation itself | A statement with an outdated plan must reach the writer, which is what replaces that plan |
+| Refuse only values beyond the start of the new numbering | After two calls of `setval`, the start of the first is no longer stored |
 
-**Test.** `OldSnapshotTakesNoValueAfterASetval`.
+**Tests.** `OldSnapshotTakesNoValueAfterASetval` and `test_old_snapshot_takes_no_value_of_a_replaced_numbering`. The second replaces a case that required the old numbering to continue, which was the bug; PostgreSQL continues at the new value.

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from psycopg.errors import SerializationFailure
 
 from harness import wait_until
 from sql.comparison import UNSUPPORTED, read_statements, run_simple_query
@@ -35,18 +36,28 @@ def test_script(comparison, script_name, parameters):
     comparison.assert_no_difference(minimum_success_count=len(statements) // 2)
 
 
-@pytest.mark.parametrize("change", ["SELECT setval('numbers', 1000)", "DROP SEQUENCE IF EXISTS numbers"])
-def test_old_snapshot_does_not_restart_a_sequence(shared_cluster, change):
+def test_old_snapshot_does_not_restart_a_dropped_sequence(shared_cluster):
     with shared_cluster.connect() as reader, shared_cluster.connect() as migration:
         migration.execute("DROP SEQUENCE IF EXISTS numbers; CREATE SEQUENCE numbers")
         values = [reader.execute("SELECT nextval('numbers')").fetchone()[0]]
         with reader.transaction():
             reader.execute("SELECT count(*) FROM pg_class")
-            migration.execute(change)
-            migration.execute(change)
+            migration.execute("DROP SEQUENCE numbers")
             values += [reader.execute("SELECT nextval('numbers')").fetchone()[0] for _ in range(12)]
-        migration.execute("DROP SEQUENCE IF EXISTS numbers")
     assert values == list(range(1, 14))
+
+
+def test_old_snapshot_takes_no_value_of_a_replaced_numbering(shared_cluster):
+    with shared_cluster.connect() as reader, shared_cluster.connect() as migration:
+        migration.execute("DROP SEQUENCE IF EXISTS numbers; CREATE SEQUENCE numbers")
+        assert reader.execute("SELECT nextval('numbers')").fetchone() == (1,)
+        with pytest.raises(SerializationFailure), reader.transaction():
+            reader.execute("SELECT count(*) FROM pg_class")
+            for _ in range(2):
+                migration.execute("SELECT setval('numbers', 1000)")
+            reader.execute("SELECT nextval('numbers')")
+        assert reader.execute("SELECT nextval('numbers')").fetchone() == (1001,)
+        migration.execute("DROP SEQUENCE numbers")
 
 
 def test_end_of_a_connection_keeps_its_setval(shared_cluster):

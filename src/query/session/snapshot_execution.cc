@@ -613,8 +613,9 @@ int64_t SnapshotExecution::take_next_value(uint64_t sequence_id, ByteSpan sequen
     const int64_t value = context_.sequences.take_next_value(sequence_id, sequence);
     // A writer refuses the values of an outdated plan, but this one may reach the client before any commit.
     if (context_.environment.sequence_allocator->is_replaced(sequence_id)) {
-      sql::throw_error(sqlstate::kSerializationFailure,
-                       "could not serialize access: a sequence was set or restarted after this transaction began");
+      sql::throw_error(
+          sqlstate::kSerializationFailure,
+          "could not serialize access: a sequence was set or restarted after this transaction began");
     }
     return value;
   } catch (const sql::SqlError& error) {

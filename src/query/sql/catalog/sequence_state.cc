@@ -157,7 +157,8 @@ SequenceReservation reserve_current_values(TreeStore& store, const NamedSequence
   if ((definition.increment > 0) != (committed.definition.increment > 0)) throw_unsupported(kFeature);
   definition.is_cyclic &= committed.definition.is_cyclic;
   try {
-    return {reserve_sequence_values(store, definition, max_count, branch), encode_record(sequence), is_replaced};
+    return {reserve_sequence_values(store, definition, max_count, branch), encode_record(sequence),
+            is_replaced};
   } catch (const SqlError& error) {
     if (error.code == sqlstate::kSequenceGeneratorLimitExceeded && sequence.definition.is_cyclic)
       throw_unsupported(kFeature);

@@ -32,7 +32,8 @@ struct SequenceState {
 struct SequenceReservation {
   SequenceRange values;
   Bytes sequence;  // The encoded NamedSequence to which `values` conform.
-  bool is_replaced = false;  // A committed setval or restart has begun a numbering that may have `values` too.
+  bool is_replaced =
+      false;  // A committed setval or restart has begun a numbering that may have `values` too.
 };
 
 // Like reserve_sequence_values with the committed definition, if `sequence` has one. With
