@@ -18,11 +18,11 @@ Verdicts: **corrected** in this review; **earlier**, already resolved; **open**,
 | 7 | Procedures replace the list of standbys | Earlier. They use `maintenance`, and the runbooks say to name further sites |
 | 8 | Four sites need a witness, but the procedure adds none | Corrected |
 | 9 | Storage rereads addresses by itself, or only at a reload | Corrected (code). It polls the file |
-| 10 | Commits are refused without the standby, but a listed site replaces it | Corrected in the runbook; the README needs the same words |
-| 11 | Delete no file in the data directory, but delete exports | Reconciled exports may be deleted; the runbook needs that exception |
+| 10 | Commits are refused without the standby, but a listed site replaces it | Corrected |
+| 11 | Delete no file in the data directory, but delete exports | Corrected: reconciled exports may be deleted |
 | 12 | `ca.key` is on no database machine, but the deployment leaves it on one | Corrected |
 | 13 | Each commit has its own SCN, but a pipelined group shares one | Corrected |
-| 14 | The changelog gives all units `Restart=on-failure` | False for etcd and backup (code). The changelog needs that correction |
+| 14 | The changelog gives all units `Restart=on-failure` | False for etcd and backup (code). Corrected |
 | 15 | The units, etcd 3.5 and the dashboard are offered, but never run | Open, and stated in the known issues. A test runs the units' commands without systemd |
 | 16 | The goal has 3 TB and three failures under load, without figures | Earlier for the failures. 3 TB and the rate on real disks are open, and stated |
 | 17 | One primary at any moment, but a fork is possible | Stands. A fork needs a false statement or two forced promotions, and the guarantees say so |
