@@ -115,6 +115,20 @@ TEST_F(LargeTransactionTest, ShortTransactionWithALongPlanDoesNotWaitForASlicedR
   expect_serial_results();
 }
 
+TEST_F(LargeTransactionTest, PlanningRunsExtendDeadlinesLikeSlicedRuns) {
+  log_settings_.commit_timeout = 20ms;
+  log_settings_.gossip_interval = 5ms;
+  start_with_rows(1);
+  writers_[0].executor.helper_wait_count = 6000;
+  submit_query(make_long_update(300));
+  run_events(100);
+  for (uint32_t key = 0; key < 2; ++key)
+    submit_query(std::string(kLongPlanPrefix) + make_insert('u', key, 1));
+  finish_queries();
+  for (const Submission& submission : submissions_)
+    EXPECT_EQ(submission.result->outcome, CommitOutcome::kCommitted) << submission.output;
+}
+
 TEST_F(LargeTransactionTest, SchemaChangeIsNotStarvedByLocalSlicedRuns) {
   start_with_rows(2);
   EXPECT_EQ(count_commits_before_schema_change(0), 1);

@@ -88,6 +88,7 @@ bool PlanningRunner::run_slice() {
   WriterTransaction* transaction = context_.transactions.find_first(ExecutionState::kAwaitingPlans);
   if (transaction == nullptr) return false;
   if (!run_) run_ = std::make_unique<PlanningRun>(context_, *transaction);
+  context_.extend_deadline(*transaction);
   if (run_->run_slice()) return true;
   // If the plans are still missing after a complete run, the executor does not cache them.
   if (!run_->is_incomplete()) transaction->remaining_planning_run_count = 0;

@@ -50,7 +50,8 @@ void SlicedRunner::extend_deadlines() {
 }
 
 void SlicedRunner::extend_queued_deadlines() {
-  for (const ExecutionState state : {ExecutionState::kAwaitingSlicedRun, ExecutionState::kAwaitingUnlock}) {
+  for (const ExecutionState state : {ExecutionState::kAwaitingSlicedRun, ExecutionState::kAwaitingPlans,
+                                     ExecutionState::kAwaitingUnlock}) {
     for (WriterTransaction& transaction : context_.transactions.get_queue(state))
       context_.extend_deadline(transaction);
   }

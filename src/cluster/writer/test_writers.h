@@ -36,11 +36,13 @@ class QueryExecutor final : public ProgramExecutor {
   }
 
   void prepare_plans(ByteSpan program, const RunContext& run) override {
-    run.control.count_work(kInterruptionWorkCount);
+    for (int count = 0; count < helper_wait_count; ++count) run.control.count_work(kInterruptionWorkCount);
     Bytes output;
     run_query(planning_runner_, program, run, output);
     has_long_plan_ |= !run.control.is_incomplete();
   }
+
+  int helper_wait_count = 1;  // In each prepare_plans.
 
  private:
   static ProgramOutcome run_query(sql::TestDatabase& runner, ByteSpan program, const RunContext& run,
