@@ -189,8 +189,11 @@ LIMIT_SCHEMA = """
 LIMIT_REMOVAL = "DROP TABLE limits, cards, holds; DROP FUNCTION lock_limit"
 
 
+@pytest.mark.parametrize("has_schema_change", [False, True])
 @pytest.mark.parametrize("has_savepoint", [False, True])
-def test_trigger_of_a_copy_locks_its_rows(shared_cluster: Cluster, has_savepoint: bool) -> None:
+def test_trigger_of_a_copy_locks_its_rows(
+    shared_cluster: Cluster, has_savepoint: bool, has_schema_change: bool
+) -> None:
     def copy_holds(data: str) -> None:
         with holder.cursor().copy("COPY holds (card_id) FROM STDIN") as copy:
             copy.write(data)
@@ -199,6 +202,8 @@ def test_trigger_of_a_copy_locks_its_rows(shared_cluster: Cluster, has_savepoint
         holder.execute(LIMIT_SCHEMA)
         with holder.transaction():
             holder.execute("INSERT INTO cards VALUES (3); SELECT current_user FROM cards")
+            if has_schema_change:
+                waiter.execute("CREATE TABLE unrelated (id int); DROP TABLE unrelated")
             waiter.execute("UPDATE limits SET amount = 7")
             if has_savepoint:
                 with pytest.raises(psycopg.errors.ForeignKeyViolation), holder.transaction():

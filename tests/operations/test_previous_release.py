@@ -21,6 +21,8 @@ from operations.test_routine_tasks import (
 )
 
 PREVIOUS_RELEASE = Path(os.environ.get("REDOGUARD_PREVIOUS_BINARY", "")).resolve()
+# A build of 0.8.0 that does not store FunctionRecord::uses_current_rules, such as that of commit 571d3b9d.
+DEVELOPMENT_BUILD = Path(os.environ.get("REDOGUARD_DEVELOPMENT_BINARY", "")).resolve()
 SCHEMA = """
     CREATE SCHEMA {0}; SET search_path = {0};
     CREATE TYPE state AS ENUM ('open', 'closed');
@@ -128,9 +130,9 @@ def test_stored_definitions_and_backups_do_not_change_their_meaning(output_direc
 
 
 @contextlib.contextmanager
-def connect_after_upgrade(output_directory, monkeypatch, definitions):
-    """Creates the table `orders` and `definitions` with the previous release."""
-    monkeypatch.setenv("REDOGUARD_BINARY", str(PREVIOUS_RELEASE))
+def connect_after_upgrade(output_directory, monkeypatch, definitions, program=PREVIOUS_RELEASE):
+    """Creates the table `orders` and `definitions` with `program`."""
+    monkeypatch.setenv("REDOGUARD_BINARY", str(program))
     with contextlib.ExitStack() as stack:
         deployment = Deployment(stack, output_directory, {"a": 1})
         deployment.execute_statement(
@@ -266,6 +268,32 @@ def test_views_of_the_previous_release_keep_the_catalog_readable(output_director
         assert connection.execute("SELECT viewname, definition > '' FROM pg_views").fetchall() == [
             ("cyclic", True)
         ]
+
+
+@pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")
+def test_catalog_shows_the_sequences_of_views_and_the_defaults_of_domains(output_directory, monkeypatch):
+    definitions = """
+        CREATE DOMAIN prefix AS text DEFAULT substring('abc', '1', '2');
+        CREATE SCHEMA tenant; CREATE TABLE batches (id serial); CREATE TABLE tenant.batches (id serial);
+        SET search_path = tenant;
+        CREATE VIEW numbers AS SELECT nextval('batches_id_seq');
+        CREATE VIEW positions AS SELECT last_value FROM batches_id_seq"""
+    with connect_after_upgrade(output_directory, monkeypatch, definitions) as connection:
+        (default,) = connection.execute("SELECT typdefault FROM pg_type WHERE typname = 'prefix'").fetchone()
+        assert connection.execute(f"SELECT {default}").fetchall() == [("ab",)]
+        connection.execute("DROP TABLE public.batches")
+        queries = connection.execute("SELECT definition FROM pg_views WHERE schemaname = 'tenant'").fetchall()
+        assert ["tenant.batches_id_seq" in query for (query,) in queries] == [True, True]
+        with pytest.raises(psycopg.errors.DependentObjectsStillExist):
+            connection.execute("DROP TABLE tenant.batches")
+
+
+@pytest.mark.skipif(not DEVELOPMENT_BUILD.is_file(), reason="REDOGUARD_DEVELOPMENT_BINARY is not set")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_function_of_a_development_build_keeps_its_meaning(output_directory, monkeypatch):
+    function = "CREATE FUNCTION get_match() RETURNS text LANGUAGE sql AS $$SELECT substring('ab', '2', '3')$$"
+    with connect_after_upgrade(output_directory, monkeypatch, function, DEVELOPMENT_BUILD) as connection:
+        assert connection.execute("SELECT get_match()").fetchall() == [(None,)]
 
 
 DUMPED_DEFINITIONS = {

@@ -5,10 +5,16 @@ import pytest
 
 CASES = {
     "PL/pgSQL accepts a duplicate declaration": ["DO $$ DECLARE a int; a int; BEGIN END $$"],
-    "CREATE TABLE AS refuses the NULL of an outer join for a NOT NULL domain": [
-        "CREATE DOMAIN required AS int NOT NULL",
+    "CREATE TABLE AS refuses the NULL of an outer join for a domain whose check rejects it": [
+        "CREATE DOMAIN required AS int CHECK (VALUE IS NOT NULL)",
         "CREATE TABLE codes (code required)",
         "CREATE TABLE joined AS SELECT code FROM (VALUES (1)) v LEFT JOIN codes ON false",
+    ],
+    "a function that returns the row of a table does not check its domains": [
+        "CREATE DOMAIN required AS int NOT NULL",
+        "CREATE TABLE codes (code required)",
+        "CREATE FUNCTION make_code() RETURNS SETOF codes LANGUAGE sql AS 'SELECT NULL::int'",
+        "CREATE TABLE copied_codes AS SELECT * FROM make_code()",
     ],
     "ON CONFLICT matches no partial index with a wider range": [
         "CREATE TABLE orders (id int, amount int)",

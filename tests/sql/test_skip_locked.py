@@ -90,6 +90,90 @@ def test_worker_or_producer_causes_no_conflict(sessions, change, uses_snapshot):
         worker.execute("COMMIT")
 
 
+PROMOTION = "UPDATE jobs SET priority = 1, payload = 'ready' WHERE id = 4"
+ACTIVATION = "UPDATE kinds SET priority = 4 WHERE priority = -4"
+CHANGED_CLAIMS = [
+    ("SELECT id, post_job(id) FROM jobs j WHERE is_due(id) ORDER BY priority DESC, id LIMIT 1", PROMOTION),
+    ("SELECT id, post_job(id) FROM jobs j WHERE is_due(id) AND (id < 4 OR payload = 'ready')", PROMOTION),
+    ("SELECT id, post_job(id) FROM jobs j ORDER BY 9 * id * (1 - priority) + random() LIMIT 1", PROMOTION),
+    ("SELECT id FROM jobs j WHERE (id < 4 OR payload = 'ready') AND post_job(id) IS NOT NULL", PROMOTION),
+    ("SELECT id FROM jobs j ORDER BY id, CASE WHEN priority = 1 THEN post_job(id) END LIMIT 1", PROMOTION),
+    ("SELECT id, post_job(id) FROM jobs j JOIN kinds k ON k.priority = id ORDER BY id DESC", ACTIVATION),
+    ("SELECT id, post_job(id) FROM jobs j WHERE EXISTS (SELECT FROM kinds WHERE priority = id)", ACTIVATION),
+]
+
+
+def check_postings_after_change(worker, other, claim, change, uses_snapshot):
+    """Job 4 is not claimed, and only `change` would let `claim` post it."""
+    worker.execute("UPDATE kinds SET priority = -4 WHERE priority = 4")
+    job_ids = start_claim(worker, other, claim + " FOR UPDATE OF j", uses_snapshot)
+    assert job_ids == [3], claim
+    other.execute(change + "; COMMIT")
+    worker.execute("DELETE FROM jobs WHERE id = 3")
+    worker.execute("COMMIT")
+    assert not worker.execute("SELECT * FROM postings WHERE job_id = 4").fetchall(), claim
+    return worker.execute("SELECT job_id FROM postings ORDER BY 1").fetchall()
+
+
+@pytest.mark.parametrize("uses_snapshot", [False, True])
+def test_commit_calls_no_function_for_an_updated_row(sessions, uses_snapshot):
+    for claim, change in CHANGED_CLAIMS:
+        postings = check_postings_after_change(*sessions, claim, change, uses_snapshot)
+        assert postings == ([] if "CASE" in claim else [(2,), (3,)]), claim
+
+
+def test_claims_of_one_function_have_separate_rows(sessions):
+    worker, other = sessions
+    worker.execute(
+        """CREATE FUNCTION claim_twice() RETURNS int LANGUAGE plpgsql AS $$DECLARE job_id int; BEGIN
+            PERFORM FROM jobs WHERE is_due(id) AND id = 3 + 0 * priority FOR UPDATE SKIP LOCKED;
+            SELECT id, post_job(id) INTO job_id FROM jobs WHERE id = 3 OR priority = 1
+                ORDER BY id DESC FOR UPDATE SKIP LOCKED;
+            RETURN job_id;
+        END$$;
+        INSERT INTO jobs SELECT id, 0, id FROM generate_series(3, 4) id"""
+    )
+    with worker.transaction():
+        assert worker.execute("SELECT claim_twice()").fetchall() == [(3,)]
+        other.execute(PROMOTION)
+    assert worker.execute("SELECT * FROM postings").fetchall() == [(3,)]
+
+
+def test_new_index_causes_no_conflict(sessions):
+    claim = "SELECT id, post_job(id) FROM jobs j JOIN kinds k ON k.priority = id ORDER BY j.priority, id"
+    worker, other = sessions
+    worker.execute("INSERT INTO jobs VALUES (3, 0, '3')")
+    with worker.transaction():
+        assert worker.execute(claim + " FOR UPDATE OF j SKIP LOCKED").fetchall() == [(3, False)]
+        other.execute("CREATE INDEX ON kinds (priority)")
+    assert worker.execute("SELECT * FROM postings").fetchall() == [(3,)]
+
+
+@pytest.mark.parametrize("uses_snapshot", [False, True])
+def test_changed_subquery_that_enables_a_write_is_a_conflict(sessions, uses_snapshot):
+    worker, other = sessions
+    worker.execute(
+        """CREATE FUNCTION post_active_job(job_id int) RETURNS boolean LANGUAGE sql
+        AS 'INSERT INTO postings SELECT job_id FROM kinds WHERE priority = job_id RETURNING true'"""
+    )
+    for condition in (
+        "CASE WHEN EXISTS (SELECT FROM kinds WHERE priority = id) THEN post_job(id) IS NOT NULL END",
+        "post_active_job(id)",
+    ):
+        claim = f"SELECT id FROM jobs j WHERE {condition}"
+        postings = check_postings_after_change(worker, other, claim, "SELECT 1", uses_snapshot)
+        assert postings == [(2,), (3,)]
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            check_postings_after_change(worker, other, claim, ACTIVATION, uses_snapshot)
+        worker.execute("ROLLBACK")
+        assert not worker.execute("SELECT * FROM postings").fetchall()
+
+
+def test_setval_beside_a_locking_clause_is_refused(sessions):
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        sessions[0].execute("SELECT setval('tokens', id) FROM jobs FOR UPDATE SKIP LOCKED")
+
+
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.SerializationFailure, reason="docs/known-issues.md")
 def test_deleted_row_with_a_notice_causes_no_conflict(sessions):
     worker, other = sessions

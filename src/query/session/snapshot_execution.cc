@@ -402,17 +402,20 @@ void SnapshotExecution::copy_rows_from_client(absl::FunctionRef<void(LoggedState
     transaction_.program.add_statement(std::move(description));
   }
   transfer_copy_data(!plan_.may_lock_in_routine);
-  if (plan_.may_lock_in_routine) {
-    LoggedStatement statement = request_;
-    lock_rows(statement);
-    // The locks may have replaced the snapshot.
-    transaction_.snapshot.pin_snapshot();
-    if (!sql::is_plan_valid(plan_, transaction_.snapshot.get_run())) throw make_serialization_failure();
-    transaction_.snapshot.prepare_undo(transaction_.state.savepoint.get());
-    result_row_count_ = execute_plan(transaction_.program.get_parameters(request_.parameters),
-                                     transaction_.snapshot.get_run());
-  }
-  finish_copy();
+  if (!plan_.may_lock_in_routine) return finish_copy();
+  LoggedStatement statement = request_;
+  lock_rows(statement);
+  // The locks may have replaced the snapshot, and with it the plan of `statement`.
+  transaction_.snapshot.pin_snapshot();
+  transaction_.snapshot.prepare_undo(transaction_.state.savepoint.get());
+  SnapshotExecution locked(context_, transaction_, std::move(statement));
+  locked.result_row_count_ = locked.execute_plan(transaction_.program.get_parameters(request_.parameters),
+                                                 transaction_.snapshot.get_run());
+  locked.finish_copy();
+  // For find_unsent_result.
+  log_index_ = locked.log_index_;
+  result_offset_ = locked.result_offset_;
+  result_flush_count_ = locked.result_flush_count_;
 }
 
 void SnapshotExecution::execute_received_copy(size_t log_index) {

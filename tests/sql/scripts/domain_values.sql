@@ -63,3 +63,10 @@ unsupported: CREATE TABLE amount_lists AS SELECT * FROM (SELECT array_agg(amount
 unsupported: CREATE TABLE amount_lists AS SELECT ARRAY(SELECT amount FROM limits)
 CREATE TABLE amount_lists AS SELECT array_agg(amount)::numeric[] AS a, array_agg(id) AS b, ARRAY[min(amount), 1] AS c FROM limits
 SELECT * FROM amount_lists
+-- CREATE TABLE AS stores the NULL of a missing row in a NOT NULL domain, but no NULL that is converted to it.
+CREATE FUNCTION find_limit(int) RETURNS limits LANGUAGE sql AS 'SELECT * FROM limits WHERE id = $1'
+CREATE TABLE missing_rows AS SELECT * FROM find_limit(99)
+CREATE TABLE outer_rows AS SELECT l.code, f.code AS listed_code FROM (VALUES (1)) v LEFT JOIN limits l ON false LEFT JOIN list_all_limits() f ON false
+SELECT * FROM missing_rows, outer_rows
+INSERT INTO missing_rows VALUES (1, 1, NULL)
+CREATE TABLE converted_rows AS SELECT nullif(id, id)::required FROM limits

@@ -110,10 +110,7 @@ class ObjectRemoval {
   void add_unrecorded_dependencies(std::vector<CatalogObject>& objects) const {
     if (std::ranges::none_of(names_, [](const auto& name) { return name.first == ObjectKind::kSequence; }))
       return;
-    for (CatalogObject& object : objects) {
-      if (object.name.kind == ObjectKind::kView)
-        std::ranges::move(list_unrecorded_sequences(object), std::back_inserter(object.dependencies));
-    }
+    add_unrecorded_sequences(objects);
   }
 
   // Returns whether it has added `object`.

@@ -10,6 +10,7 @@
 #include "query/sql/catalog/previous_meaning.h"
 #include "query/sql/parser/expression_text.h"
 #include "query/sql/routine/function_record.h"
+#include "query/sql/routine/function_statements.h"
 #include "query/sql/table/foreign_key.h"
 #include "query/sql/types/interval.h"
 #include "query/sql/types/record_codec.h"
@@ -171,7 +172,9 @@ void rewrite_domain_expressions(CatalogObject& object) {
   auto domain = decode_record<DomainDefinition>(object.definition);
   const Table table =
       make_domain_table({get_column_type_by_oid(domain.base_type_oid), domain.base_type_modifier});
-  add_literal_offsets(domain.default_value, table, {ExpressionUse::kConversion, table.columns.data()});
+  const ExpressionUse default_use{ExpressionUse::kConversion, table.columns.data()};
+  add_literal_offsets(domain.default_value, table, default_use);
+  spell_out_stored_meaning(table, default_use, domain.default_value);
   for (CheckDefinition& check : domain.checks) {
     add_literal_offsets(check.condition, table);
     spell_out_stored_meaning(table, {}, check.condition);
@@ -247,7 +250,9 @@ const std::vector<NamedObject>& SystemSchema::get_named_objects() {
   if (named_objects_) return *named_objects_;
   std::vector<NamedObject> objects;
   OidSpace oids;
-  for (CatalogObject& object : list_objects(store_)) {
+  std::vector<CatalogObject> stored_objects = list_objects(store_);
+  add_unrecorded_sequences(stored_objects);  // A dump needs their schemas and the order of creation.
+  for (CatalogObject& object : stored_objects) {
     charge_memory_(kObjectSize + object.definition.size());
     if (object.name.kind == ObjectKind::kDomain) rewrite_domain_expressions(object);
     if (const std::optional<int64_t> oid = find_stored_oid(object)) {

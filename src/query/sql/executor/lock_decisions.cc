@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "query/sql/executor/execution.h"
 #include "query/sql/table/table.h"
 
 namespace redoguard::sql {
@@ -17,6 +18,26 @@ uint64_t hash_lock_request(const Table& table, ByteSpan key, LockStrength streng
 // No other request that is recorded waits.
 uint64_t hash_visited_row(const Table& table, ByteSpan key) {
   return hash_lock_request(table, key, {}, LockWaitPolicy::kWait);
+}
+
+uint64_t combine_hashes(uint64_t first, uint64_t second) {
+  const std::array parts{first, second};
+  return std::hash<ByteSpan>()(get_object_bytes(parts));
+}
+
+// The inputs count because they can decide whether an expression reaches its call, as in `is_ready AND f()`.
+uint64_t hash_site_visit(Execution& execution, const EffectSite& site, uint64_t row_hash) {
+  uint64_t hash = combine_hashes(row_hash, site.id);
+  execution.add_cost(site.input_registers.size() * WorkMeter::kOperandCost);
+  for (const size_t index : site.input_registers) {
+    const Value value = execution.buffers.row[index];
+    hash = combine_hashes(hash, value.is_null() ? 0 : 1);
+    if (value.is_null()) continue;
+    if (!value.is_integer()) execution.add_cost(value.get_size());
+    hash = combine_hashes(hash, value.is_integer() ? static_cast<uint64_t>(value.get_integer())
+                                                   : std::hash<ByteSpan>()(value.get_bytes()));
+  }
+  return hash;
 }
 
 }  // namespace
@@ -41,17 +62,36 @@ bool LockDecisions::try_lock_row(RowLockObserver* observer, const Table& table, 
   return is_locked;
 }
 
-bool LockDecisions::visit_row(const Table& table, ByteSpan key) {
-  const uint64_t hash = hash_visited_row(table, key);
-  if (!recorded_.empty()) return is_recorded(hash);
+bool LockDecisions::visit_row(Execution& execution, const EffectSite& site, const Table& table, ByteSpan key,
+                              LockStrength strength) {
+  current_visit.reset();
+  // A locked row is verified like that of any other locking clause.
+  if (is_recorded(hash_lock_request(table, key, strength, LockWaitPolicy::kSkipLocked))) return true;
+  const uint64_t row_hash = hash_visited_row(table, key);
+  const uint64_t site_hash = hash_site_visit(execution, site, row_hash);
+  current_visit = site_hash;
+  if (!recorded_.empty()) return is_recorded(site_hash);
   // A join or a loop can visit a row many times.
-  if (hashes_.size() == hashes_.capacity()) {
+  if (hashes_.size() + 2 > hashes_.capacity()) {
     remove_duplicate_hashes();
     hashes_.reserve(2 * hashes_.size());
   }
-  hashes_.push_back(hash);
+  hashes_.push_back(row_hash);  // For is_row_skipped.
+  hashes_.push_back(site_hash);
   flags_ |= kHasVisitedRows;
   return true;
+}
+
+void LockDecisions::verify_write() {
+  if (!current_visit) return;
+  const uint64_t hash = combine_hashes(*current_visit, UINT64_MAX);
+  if (recorded_.empty()) {
+    if (hashes_.empty() || hashes_.back() != hash) hashes_.push_back(hash);
+  } else if (!is_recorded(hash)) {
+    SqlError error("40001", "a function would write for a row that SKIP LOCKED has not claimed");
+    error.is_raised = true;  // So it counts as a changed result of the statement.
+    throw std::move(error);
+  }
 }
 
 bool LockDecisions::is_row_skipped(RowLockObserver* observer, const Table& table, ByteSpan key,

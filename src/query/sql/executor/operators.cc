@@ -129,12 +129,19 @@ bool produce_rows(const OperatorRun& run, const LockNode& locking) {
   if (remaining_count == 0) return true;
   bool needs_more_rows = true;
   bool is_running_input = true;
+  // This query may itself be evaluated for a row of another SKIP LOCKED clause.
+  const std::optional<uint64_t> outer_visit = decisions != nullptr ? decisions->current_visit : std::nullopt;
+  const auto end_visit = [&] {
+    if (decisions != nullptr) decisions->current_visit = outer_visit;
+  };
   // A repetition must also reach an error of a row that this run has not locked.
   const absl::Cleanup record_scan_extent = [&] {
+    end_visit();
     if (decisions != nullptr && is_running_input) decisions->require_full_scan();
   };
   run.run_input(0, [&] {
     is_running_input = false;
+    end_visit();
     const bool is_skipped = !std::ranges::all_of(
         locking.locks, [&](const RowLock& lock) { return lock_current_row(run.execution, lock); });
     if (!is_skipped) needs_more_rows = run.consume_row();
@@ -188,21 +195,25 @@ bool dispatch_operation(const OperatorRun& run) {
                     run.node.operation);
 }
 
-// For a node with PlanNode::visited_rows.
-[[gnu::noinline]] bool produce_visited_rows(const OperatorRun& run, const RowLock& lock) {
+// For a node with PlanNode::effect_sites.
+[[gnu::noinline]] bool produce_visited_rows(const OperatorRun& run) {
   Execution& execution = run.execution;
-  return dispatch_operation({execution, run.node, [&] {
-                               const Value key = execution.buffers.row[lock.row_key_register];
-                               if (key.is_null()) return run.consume_row();
-                               const StoredRowKey row = get_locked_row(execution, lock, key);
-                               return !execution.context.lock_decisions->visit_row(row.table, row.key) ||
-                                      run.consume_row();
-                             }});
+  const auto visit_row = [&execution](const std::pair<RowLock, EffectSite>& entry) {
+    const auto& [lock, site] = entry;
+    const Value key = execution.buffers.row[lock.row_key_register];
+    if (key.is_null()) return true;
+    const StoredRowKey row = get_locked_row(execution, lock, key);
+    return execution.context.lock_decisions->visit_row(execution, site, row.table, row.key, lock.strength);
+  };
+  const auto consume_row = [&] {
+    return !std::ranges::all_of(run.node.effect_sites, visit_row) || run.consume_row();
+  };
+  return dispatch_operation({execution, run.node, consume_row});
 }
 
 bool dispatch_operator(const OperatorRun& run) {
-  return run.node.visited_rows && run.execution.context.lock_decisions != nullptr
-             ? produce_visited_rows(run, *run.node.visited_rows)
+  return !run.node.effect_sites.empty() && run.execution.context.lock_decisions != nullptr
+             ? produce_visited_rows(run)
              : dispatch_operation(run);
 }
 

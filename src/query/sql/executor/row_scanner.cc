@@ -283,7 +283,8 @@ class RowScanner {
     const HiddenChanges* hidden = find_hidden_changes(execution_, table_);
     if (hidden != nullptr && !hidden->restore_row(execution_, source_, key)) return true;
     if (LockDecisions* decisions = execution_.context.lock_decisions;
-        source_.records_visited_rows && decisions != nullptr && !decisions->visit_row(table_, key))
+        source_.effect_site && source_.skip_locked_strength && decisions != nullptr &&
+        !decisions->visit_row(execution_, *source_.effect_site, table_, key, *source_.skip_locked_strength))
       return true;
     return !execution_.satisfies_condition(source_.filter) || visit_row_(key);
   }

@@ -44,7 +44,11 @@ const Table* create_result_table(Execution& execution) {
   if (exists || created.skips_rows) return nullptr;
   const std::optional<TableRecord> record = find_table_record(store, name.get_key());
   if (!record) return nullptr;  // A page is missing.
-  return execution.buffers.used_partitions.insert(std::make_shared<const Table>(build_table(*record)))
+  Table table = build_table(*record);
+  // As in PostgreSQL, the NULL of an outer join or of a missing row has a domain without passing its NOT
+  // NULL.
+  std::erase_if(table.checks, [](const auto& check) { return !check.not_null_column.empty(); });
+  return execution.buffers.used_partitions.insert(std::make_shared<const Table>(std::move(table)))
       .first->get();
 }
 

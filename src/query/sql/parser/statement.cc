@@ -334,9 +334,13 @@ std::shared_ptr<const Statement> QueryParser::get_statement(std::string_view tex
   auto statement = std::make_shared<Statement>();
   try {
     std::optional<Statement> command = classify_cursor_statement(tree->get_root(), text);
-    *statement = command ? std::move(*command) : classify_statement(tree->get_root());
-    if (statement->kind == kSelect && calls_setval(tree->get_root()))
-      *statement = make_write_statement(kChangeObject, "SELECT");
+    Statement classified = command ? std::move(*command) : classify_statement(tree->get_root());
+    if (classified.kind == kSelect && calls_setval(tree->get_root())) {
+      // It runs as a schema change, which has no trial run that takes row locks.
+      if (classified.locks_rows) throw_unsupported("setval in a statement that takes locks");
+      classified = make_write_statement(kChangeObject, "SELECT");
+    }
+    *statement = std::move(classified);
   } catch (const UnsupportedError& error) {
     // Unlike a syntax error, this does not prevent the earlier statements of the query from running.
     statement->name = error.construct;

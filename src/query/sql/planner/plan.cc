@@ -93,6 +93,7 @@ void plan_command(Planner& planner, const Node& node, std::string_view text) {
 }
 
 Plan plan_node(Planner& planner, const Node& node, std::string_view text) {
+  planner.statement_hash = std::hash<std::string_view>()(text);
   if (node.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT) {
     const bool analyzes = has_analyze_option(*node.explain_stmt);
     planner.body.explain_mode = analyzes ? ExplainMode::kAnalyze : ExplainMode::kPlan;

@@ -169,8 +169,8 @@ struct PlanNode {
   Operation operation;
   std::vector<PlanNode> inputs;
   std::string relation_name;  // With its alias, for EXPLAIN.
-  // The SKIP LOCKED clause for which its rows pass LockDecisions::visit_row.
-  std::optional<RowLock> visited_rows;
+  // For each SKIP LOCKED clause for which its rows pass LockDecisions::visit_row, the consuming operator.
+  std::vector<std::pair<RowLock, EffectSite>> effect_sites;
 };
 
 // A query whose rows are in `outputs`.

@@ -69,7 +69,8 @@ struct Planner final : BindingHost {
   std::set<size_t> operator_slots;  // Those that the operators other than scans read.
   SequenceUses sequence_uses;  // Of the hoisted expressions of the statement, or of the current item of WITH.
   size_t query_depth = 0;
-  bool is_repeated = false;  // The operators that are being planned can run several times per statement.
+  uint64_t statement_hash = 0;  // Of the text.
+  bool is_repeated = false;     // The operators that are being planned can run several times per statement.
   bool fires_triggers = false;
   bool may_cascade = false;  // It can change a referenced key, and so fire the triggers of other tables.
 

@@ -17,6 +17,12 @@ struct KeyBound {
   return values.size() == 1 && !is_array_type(values[0].type.id);
 }
 
+// An operator below a SKIP LOCKED clause whose expressions can have an effect. See LockDecisions::visit_row.
+struct EffectSite {
+  uint64_t id = 0;                      // Distinguishes it from those of all other operators and statements.
+  std::vector<size_t> input_registers;  // Those that its expressions with a possible write read.
+};
+
 // Which rows of a table a scan reads. `key_values` replace their conditions in `filter`; `bounds` only
 // narrow the scan.
 struct RowSource {
@@ -44,8 +50,8 @@ struct RowSource {
   size_t value_column_count = SIZE_MAX;
   // Of a SKIP LOCKED clause. A repetition does not evaluate the rows that the clause would skip.
   std::optional<LockStrength> skip_locked_strength;
-  bool omits_unavailable_rows = false;  // Nor does a range scan of the deciding run load them.
-  bool records_visited_rows = false;  // `filter` has an effect, so rows pass LockDecisions::visit_row first.
+  bool omits_unavailable_rows = false;    // Nor does a range scan of the deciding run load them.
+  std::optional<EffectSite> effect_site;  // Of `filter`.
   // For a partitioned table: the key conditions and the direction in Table::partition_index.
   std::shared_ptr<RowSource> partition_conditions;
 };

@@ -43,30 +43,59 @@ size_t count_preserved_inputs(const PlanNode& node) {
   return std::visit(is_row_operator, node.operation) ? node.inputs.size() : 0;
 }
 
+bool may_write(const Expression& expression) {
+  return (expression.kind == ExpressionKind::kExternal && has_side_effects(expression)) ||
+         std::ranges::any_of(expression.arguments, may_write);
+}
+
+// See EffectSite::input_registers.
+std::vector<size_t> list_write_inputs(const PlanNode& node) {
+  RegisterSet registers;
+  const auto add_inputs = [&registers](const Expression& expression) {
+    if (may_write(expression)) add_registers(expression, registers);
+  };
+  if (const auto* scan = std::get_if<TableScanNode>(&node.operation); scan != nullptr && scan->source.filter)
+    add_inputs(*scan->source.filter);
+  if (const auto* filter = std::get_if<FilterNode>(&node.operation)) add_inputs(filter->condition);
+  if (const auto* projection = std::get_if<ProjectNode>(&node.operation)) {
+    std::ranges::for_each(projection->values, add_inputs);
+    // Its own results have no value yet.
+    for (size_t index = 0; index < projection->values.size(); ++index)
+      registers.erase(projection->first_register + index);
+  }
+  return {registers.begin(), registers.end()};
+}
+
 class SkippedRowMarker {
  public:
   SkippedRowMarker(const Planner& planner, const RowLock& lock, bool is_volatile)
-      : lock_(lock), has_functions_(!planner.binder.functions.empty()), is_volatile_(is_volatile) {}
+      : lock_(lock),
+        statement_hash_(planner.statement_hash),
+        has_functions_(!planner.binder.functions.empty()),
+        is_volatile_(is_volatile) {}
 
   enum class Path : uint8_t {
     kNone,         // The operator does not read the rows of the lock.
     kPure,         // Evaluating such a row up to this operator can only raise an error.
-    kRecordsRows,  // It can have an effect, and the rows are recorded before the first one.
+    kRecordsRows,  // It can have an effect, and the rows are recorded before each one.
   };
 
-  Path mark_operators(PlanNode& node) const {
+  // `site_count` is the number of operators with an effect between `node` and the lock.
+  Path mark_operators(PlanNode& node, size_t site_count = 0) const {
     if (auto* scan = std::get_if<TableScanNode>(&node.operation)) {
       if (scan->row_key_register != lock_.row_key_register) return Path::kNone;
       RowSource& source = scan->source;
       source.skip_locked_strength = lock_.strength;
-      source.records_visited_rows = source.filter && may_have_effect(*source.filter);
-      return source.records_visited_rows ? Path::kRecordsRows : Path::kPure;
+      if (source.filter && may_have_effect(*source.filter)) source.effect_site = make_site(node, 0);
+      return source.effect_site ? Path::kRecordsRows : Path::kPure;
     }
+    const bool has_effect = may_have_effect(node);
+    if (has_effect) ++site_count;
     Path result = Path::kNone;
     for (PlanNode& input : std::span(node.inputs).first(count_preserved_inputs(node))) {
-      Path path = mark_operators(input);
-      if (path == Path::kPure && may_have_effect(node)) {
-        input.visited_rows = lock_;
+      Path path = mark_operators(input, site_count);
+      if (path != Path::kNone && has_effect) {
+        input.effect_sites.emplace_back(lock_, make_site(node, site_count));
         path = Path::kRecordsRows;
       }
       // The inputs of an AppendNode are scans with the same filter.
@@ -76,6 +105,13 @@ class SkippedRowMarker {
   }
 
  private:
+  // Unlike PlanNode::id, the `site_number` of a projection does not depend on the indexes of the tables.
+  [[nodiscard]] EffectSite make_site(const PlanNode& node, size_t site_number) const {
+    const std::array<uint64_t, 4> parts{statement_hash_, lock_.row_key_register, node.operation.index(),
+                                        site_number};
+    return {std::hash<ByteSpan>()(get_object_bytes(parts)), list_write_inputs(node)};
+  }
+
   // Any stored function counts, because it may raise a notice.
   [[nodiscard]] bool may_have_effect(const Expression& expression) const {
     return has_side_effects(expression) ||
@@ -96,6 +132,7 @@ class SkippedRowMarker {
   }
 
   const RowLock& lock_;
+  uint64_t statement_hash_;
   bool has_functions_;
   bool is_volatile_;
 };

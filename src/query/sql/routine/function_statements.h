@@ -2,8 +2,6 @@
 
 // The statements that define functions and views. They throw SqlError.
 
-#include <set>
-
 #include "query/sql/access/securable.h"
 #include "query/sql/catalog/schema_statement.h"
 
@@ -44,8 +42,9 @@ void extend_row_functions(TreeStore& store, const TableDefinition& table);
 
 // In view_statements.cc.
 void create_view(SchemaStatement& statement, const PgQuery__ViewStmt& node);
-// The sequences that `view` may name without a dependency, which release 0.7.0 did not record.
-[[nodiscard]] std::vector<ObjectName> list_unrecorded_sequences(const CatalogObject& view);
+// Gives the views among all `objects` the references to sequences and the dependencies on them, which release
+// 0.7.0 did not record.
+void add_unrecorded_sequences(std::span<CatalogObject> objects);
 // The tables whose primary keys the GROUP BY clauses of `view` need.
 [[nodiscard]] std::vector<QualifiedName> list_grouped_tables(TreeStore& store, const CatalogObject& view);
 // For the removal of the primary key of `table`. Without `cascades` it throws 2BP01 if a view needs that key.

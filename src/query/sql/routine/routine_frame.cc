@@ -7,6 +7,7 @@
 #include "query/sql/catalog/previous_meaning.h"
 #include "query/sql/executor/deferred_check.h"
 #include "query/sql/executor/hidden_changes.h"
+#include "query/sql/executor/lock_decisions.h"
 #include "query/sql/executor/query_state.h"
 #include "query/sql/executor/row_write_observer.h"
 #include "query/sql/table/partition_bounds.h"
@@ -427,9 +428,14 @@ uint64_t RoutineFrame::run_sql(const PreparedSql& prepared, RowVisitor visit_row
       record_catalog_read(kTableListName);
   }
   VisitingSink sink(visit_row);
-  return caller_.query->get_nested_executor().execute_nested_plan(
+  const uint64_t row_count = caller_.query->get_nested_executor().execute_nested_plan(
       caller_, function_.record.definer_id.value_or(caller_.role_id), *prepared.plan, prepared.parameters,
       *run, context, sink);
+  // The row count does not cover the items of WITH.
+  if (context.lock_decisions != nullptr && has_own_write(*prepared.plan) &&
+      (row_count > 0 || !prepared.plan->body->writes.empty()))
+    context.lock_decisions->verify_write();
+  return row_count;
 }
 
 RoutineFrame::Row RoutineFrame::make_row(const Plan& plan, std::span<const Value> values, bool has_names) {

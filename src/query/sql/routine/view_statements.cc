@@ -87,6 +87,30 @@ void check_no_recursion(SchemaStatement& statement, const ObjectName& view,
   }
 }
 
+std::vector<ViewReference> list_unrecorded_sequences(const CatalogObject& view, const ViewRecord& record,
+                                                     const std::set<QualifiedName>& existing_sequences) {
+  std::vector<ViewReference> sequences;
+  const auto add_sequence = [&](ObjectKind kind, const QualifiedName& name, int32_t /*location*/) {
+    if (kind != ObjectKind::kSequence ||
+        std::ranges::count(record.references, name, &ViewReference::written_name) > 0)
+      return;
+    // The search path of the reader resolves the name. It is assumed to start with the schema of the view.
+    for (const std::string& schema : {view.name.name.schema, std::string(kPublicSchema)}) {
+      const QualifiedName sequence{name.schema.empty() ? schema : name.schema, name.name};
+      if (existing_sequences.contains(sequence))
+        return sequences.push_back({name, {kind, sequence}, kSequenceColumnCount});
+    }
+  };
+  const ParseTree tree(record.query);
+  const std::set<const Node*> with_references = list_with_references(tree.get_root());
+  visit_nodes(tree.get_root().base, [&](const Node& node) {
+    visit_object_names(node, add_sequence);
+    if (node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR && !with_references.contains(&node))
+      add_sequence(ObjectKind::kSequence, get_relation_name(*node.range_var), node.range_var->location);
+  });
+  return sequences;
+}
+
 }  // namespace
 
 void create_view(SchemaStatement& statement, const PgQuery__ViewStmt& node) {
@@ -136,25 +160,24 @@ void create_view(SchemaStatement& statement, const PgQuery__ViewStmt& node) {
   store_object(statement.store, object);
 }
 
-std::vector<ObjectName> list_unrecorded_sequences(const CatalogObject& view) {
-  const auto record = decode_record<ViewRecord>(view.definition);
-  std::vector<ObjectName> sequences;
-  const auto add_sequence = [&](ObjectKind kind, const QualifiedName& name, int32_t /*location*/) {
-    if (kind != ObjectKind::kSequence ||
-        std::ranges::count(record.references, name, &ViewReference::written_name) > 0)
-      return;
-    // The search path of the reader resolves the name.
-    for (const std::string& schema : {std::string(kPublicSchema), view.name.name.schema})
-      sequences.push_back({kind, {name.schema.empty() ? schema : name.schema, name.name}});
-  };
-  const ParseTree tree(record.query);
-  const std::set<const Node*> with_references = list_with_references(tree.get_root());
-  visit_nodes(tree.get_root().base, [&](const Node& node) {
-    visit_object_names(node, add_sequence);
-    if (node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR && !with_references.contains(&node))
-      add_sequence(ObjectKind::kSequence, get_relation_name(*node.range_var), node.range_var->location);
-  });
-  return sequences;
+void add_unrecorded_sequences(std::span<CatalogObject> objects) {
+  std::set<QualifiedName> sequences;
+  for (const CatalogObject& object : objects) {
+    if (object.name.kind == ObjectKind::kSequence) sequences.insert(object.name.name);
+  }
+  if (sequences.empty()) return;
+  for (CatalogObject& view : objects) {
+    if (view.name.kind != ObjectKind::kView) continue;
+    auto record = decode_record<ViewRecord>(view.definition);
+    const std::vector<ViewReference> references = list_unrecorded_sequences(view, record, sequences);
+    if (references.empty()) continue;
+    for (const ViewReference& reference : references) {
+      record.references.push_back(reference);
+      if (std::ranges::count(view.dependencies, reference.object) == 0)
+        view.dependencies.push_back(reference.object);
+    }
+    view.definition = encode_record(record);
+  }
 }
 
 std::vector<QualifiedName> list_grouped_tables(TreeStore& store, const CatalogObject& view) try {
