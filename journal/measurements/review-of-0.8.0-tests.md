@@ -52,3 +52,32 @@ A second reviewer, also a model that wrote none of the changes, read the differe
 Three additions do not show in that file: `FunctionRecord::numbers_outputs`, which is stored in the same way; the epoch under the old etcd key; and the checksum of new backup blocks after a finalization, [which c8854e96 takes for damage](../bugs/previous-release-restores-new-formats.md).
 
 **Expected failures.** All new ones are strict. The Python tests have `strict=True` and their own exception type. `DroppedForkTest` and `SecondEpochBesideAnEmptySiteUsesNoGeneration` assert the bug before they skip. Two older ones in `test_busy_table.py` are not strict.
+
+## Changes after 571d3b9d
+
+A third reviewer, a model that wrote none of the changes, read the differences between 571d3b9d and 03bd0f9a, and the later fixes for `setval`, the send window and planning runs. It built and ran nothing.
+Rows marked \* are changes between 5b61de96 and 571d3b9d.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `FaultyDisk` | Never defers a write to a version file | Fewer faults, with cause: deferred writes were hidden from reads, which no real disk does, and storage deletes these files at a start |
+| `.ci/thread-sanitizer-suppressions.txt`\* | Suppresses `ASN1_STRING_cmp`; `.ci/run` also suppresses the workers of libcpp-httplib in process tests | **Weaker.** The first is narrow. The second covers every handler of that server, which only the unit tests still check |
+| `SeedFailsBeforeTheEndOfItsCopyOnceItsRedoIsRecycled` | A nearly full disk recycles the redo, instead of the retention limit | As strict, for changed behaviour: the assertions and the 3 s are unchanged, and a new test covers the limit |
+| `test_old_snapshot_does_not_restart_a_sequence`, `test_forward_setval_repeats_no_value` | After a `setval`, 40001 is expected instead of the earlier numbering | As strict: the old expectation was the bug |
+| `ForcedPromotionAfterSeedsDistrustsTheGenerationsOfANewStore` | This expected failure is replaced by a test of the new rule and a process test | Stricter for the resumed primary. No test follows it with the forced promotion that the old one planned |
+| `WriteGrantorTest`, `set_grant_cut`, `OnlyABacklogLengthensTheGroupCommitInterval`\* | A start counts as an extended grant; the cut includes relays; the interval grows half as fast | Equal, for changed behaviour. The expected values are still exact |
+| `test_etcd_outage.py`, `test_large_work.py`, `SlowJoinTest`, `IgnoredElectionRequestIsRepeated`, `PaymentOnAPageOfALargeDelete...`, the fixed cases of `test_open_differences.py`, `test_row_locks.py`, `test_pg_dump.py` and `test_previous_release.py` | Tests that must pass replace expected failures | Stricter. The limits of the process tests and simulations are unchanged. The election test has no limit near the 2 s of its expected failure, but needs a term that only a repetition requests |
+| `test_busy_table.py`, `test_export_contents.py`, `test_slow_etcd.py`, `test_retention_holds.py`, `LaggingAsynchronousStandby...`, `FixedSeedsKeepThePromises...`, `PrimaryWriterTest` | Strict expected failures, no tolerated dump failure, more cases, 166 seeds, a check of retained pages | Stricter |
+| `test_page_damage.py`\*, `test_page_repair.py`\*, `commit_path_test.cc`\*, `write_grant_test.cc`\* | New tests; the first backup stores the outdated page again; extracted functions | Stricter or equal |
+| `SimulatedOperator`\*, the simulator's README\*, `IndexWorkload`, the random seeds | More faults, a table with buckets, planning runs | Equal. No check is dropped and no exemption added, but each seed draws other faults |
+
+The manual was compared with the promises of 0.7.0.
+
+| Statement | Change | Verdict |
+|---|---|---|
+| `guarantees.md`: promotions\*, lost page SCNs, `isolation_timeout` | Stored instead of reached; a link instead of the release; the exception is named | Stricter; equal; equal, because `incidents.md` had that exception |
+| `guarantees.md`: restore to a time | Refuses an ambiguous time, and misses some clock errors | **Weaker on this page.** `backup.md` of 0.7.0 had these exceptions, and more errors are detected now |
+| `incidents.md`: waiting for a core is no stall | Only while the instance gets some CPU time | **Weaker.** It is a known issue with an expected failure |
+| `clients.md`: memory for changes that wait for apply | Up to a quarter of `cache_size`, if that exceeds 1 GiB | **Weaker** above a cache of 4 GiB, where `configuration.md` already had the larger buffer |
+| `clients.md`, `sql.md`: results stream | Not a cursor with a session function and no table, nor an operation that buffers rows | **Weaker.** The first is a known issue with an expected failure; `queries.md` already had the second |
+| `clients.md`: one round trip runs once; `configuration.md`: `checkpoint_interval` is the longest time between checkpoints; `architecture.md`: each commit has its own SCN | "Once" is dropped; the time is approximate; a pipelined group shares an SCN | **Weaker wording.** Other pages of 0.7.0 already contradicted each |
