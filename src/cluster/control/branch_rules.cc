@@ -92,18 +92,18 @@ void begin_branch(BranchRecord& branch, const std::vector<SiteTopology>& sites, 
 bool may_have_lost_successor(const ClusterRecord& record, const std::vector<SiteTopology>& sites,
                              const SiteStatuses& statuses) {
   const ClusterConfiguration& configuration = record.configuration;
-  // A forced promotion follows the loss of the primary, and a detached record has had one.
-  if (record.is_detached || !statuses.contains(configuration.primary_site)) return false;
+  // A detached record has had a forced promotion. An unreachable site may hold the successor's record, of
+  // which `record` must remain an ancestor.
+  if (record.is_detached || !list_unreachable_sites(sites, statuses).empty()) return false;
   // Every promotion is stored by the grantor first.
   const SiteStatus* standby = find_site_status(statuses, configuration.synchronous_site);
   if (standby != nullptr && !standby->is_empty() && standby->is_verified() &&
       standby->storage.view.storage_start_id == record.grantor_start_id) {
     return false;
   }
-  return std::ranges::any_of(sites, [&](const SiteTopology& site) {
-    const SiteStatus* status = find_site_status(statuses, site.name);
-    return site.name != configuration.primary_site &&
-           (status == nullptr || status->is_empty() || status->get_verified_term() == 0);
+  return std::ranges::any_of(statuses, [&](const auto& entry) {
+    const auto& [site, status] = entry;
+    return site != configuration.primary_site && (status.is_empty() || status.get_verified_term() == 0);
   });
 }
 

@@ -25,7 +25,7 @@ inline constexpr uint32_t kUnknownGeneration = 0;
 // Called for the record with which `site` continues a history that may lack commits.
 void begin_branch(BranchRecord& branch, const std::vector<SiteTopology>& sites, const std::string& site);
 // Whether a new store must not get `record` as it is, because a successor of its primary may have been
-// destroyed with the old store: a site is unreachable, empty or newly seeded. A seeded site passes no barrier
+// destroyed with the old store: every site answers, and one is empty or newly seeded. That passes no barrier
 // before the primary has a lease again.
 [[nodiscard]] bool may_have_lost_successor(const ClusterRecord& record,
                                            const std::vector<SiteTopology>& sites,

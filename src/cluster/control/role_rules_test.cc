@@ -432,15 +432,29 @@ TEST_F(RoleRulesTest, SuccessorMayBeLostUnlessTheGrantorOrEverySiteHasKeptItsSta
   statuses_["c"].storage.view.verification = {};
   statuses_["c"].control.verified_term = 0;
   EXPECT_TRUE(may_have_lost_successor(record_, sites_, statuses_));
-  statuses_.erase("c");
-  EXPECT_TRUE(may_have_lost_successor(record_, sites_, statuses_));
   record_.grantor_start_id = statuses_["b"].storage.view.storage_start_id;
   EXPECT_FALSE(may_have_lost_successor(record_, sites_, statuses_));
   statuses_["b"].control = {};
   EXPECT_TRUE(may_have_lost_successor(record_, sites_, statuses_));
-  EXPECT_FALSE(may_have_lost_successor(record_, {sites_.front()}, statuses_));
-  statuses_.erase("a");
+}
+
+// A new version of the record would be a fork of the successor's, and could supersede it.
+TEST_F(RoleRulesTest, NewStoreGetsTheUnchangedRecordWhileASiteIsUnreachable) {
+  statuses_["b"].control = {};
+  statuses_.erase("c");
   EXPECT_FALSE(may_have_lost_successor(record_, sites_, statuses_));
+  statuses_.erase("b");
+  EXPECT_FALSE(may_have_lost_successor(record_, sites_, statuses_));
+}
+
+// The record does not show that two sites were lost with the store, and have been seeded since.
+TEST_F(RoleRulesTest, ForcedPromotionAfterSeedsDistrustsTheGenerationsOfANewStore) {
+  record_.promotion = Promotion{.id = 99, .target = "b", .reason = PromotionReason::kManualFailover};
+  statuses_.erase("a");
+  ASSERT_NE(begin_epoch(record_, sites_, statuses_, /*is_store_new=*/true).branch.last_generation,
+            kUnknownGeneration)
+      << "the known issue is fixed";
+  GTEST_SKIP() << "expected failure: the promotion can repeat a generation";
 }
 
 TEST_F(RoleRulesTest, ForeignDatabaseIsRefused) {
