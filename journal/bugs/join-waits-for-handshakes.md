@@ -23,6 +23,6 @@ The roles then take these connections through `RpcClient`, so none of them has c
 | Before | 1.97; 1.64; 1.75; 1.84 | 1.9 to 2.4 |
 | After | 0.19; 0.12; 0.12; 0.10 | 3.3 to 3.6 |
 
-**Cost.** An instance joins an open primary later, by its handshakes and up to one renewal interval of 50 ms.
+**Cost.** An instance joins an open primary later, by its handshakes and up to one renewal interval of 50 ms. The field of the request exists from cluster version 7 on, so before `upgrade finalize` a join does not wait.
 
 **Test.** `CommitsContinueWhileAJoiningInstanceConnects`, which was expected to fail, now also covers the connections of the writer and to the applier.

@@ -39,7 +39,7 @@ void Instance::complete_health(MemberHealth& health) {
   for (InstanceId peer{1}; peer.value <= kMaxStreamCount; ++peer.value) {
     const auto is_prepared = [peer](const LinkPreparer* preparer) { return preparer->is_prepared(peer); };
     if (peer != instance_ && !std::ranges::all_of(preparers, is_prepared))
-      health.unprepared_instances.push_back(peer);
+      health.unprepared_instances.value.push_back(peer);
   }
   // The agent's own handshakes go first, because they have a shorter timeout.
   if (health.unreachable_instances.size() < kMaxStreamCount - 1) log_.prepare_redo_connections();

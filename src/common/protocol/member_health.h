@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/base/identifiers.h"
+#include "common/base/serialization.h"
 #include "common/base/time.h"
 
 namespace redoguard {
@@ -25,7 +26,7 @@ struct MemberHealth {
   Duration store_downtime{};                 // Since the configuration store last answered this instance.
   std::vector<std::string> reachable_sites;  // Their ingests answer. Empty on a site with one instance.
   // In a request to join: the instances with which its log or writer still lacks a connection.
-  std::vector<InstanceId> unprepared_instances;
+  Since<7, std::vector<InstanceId>> unprepared_instances;
 };
 
 }  // namespace redoguard

@@ -70,7 +70,7 @@ Result<> HealthArbiter::check_preparation(InstanceId instance) const {
   if (view_.record.role != SiteRole::kPrimary || view_.verification.protection_term == 0) return {};
   for (const Assignment& member : view_.members) {
     if (!get_health(member.instance).has_stalled_loop &&
-        std::ranges::count(get_health(instance).unprepared_instances, member.instance) != 0)
+        std::ranges::count(get_health(instance).unprepared_instances.value, member.instance) != 0)
       return make_error(ErrorCode::kConflict, "it is still connecting to the members");
   }
   return {};
