@@ -18,6 +18,8 @@ class RelocationScan {
 
   [[nodiscard]] bool is_finished() const { return tables_.empty() && selected_.empty(); }
   [[nodiscard]] const std::vector<StreamRange>& get_ranges() const { return ranges_; }
+  // The bytes of the values that were found and are not copied yet.
+  [[nodiscard]] uint64_t get_selected_size() const { return selected_size_; }
   // Reads some rows or commits batches, and then waits as the throttle requires. After an exception the next
   // call repeats the step. `has_space` is false below `min_free_disk_size`.
   Progress run_step(const SiteView& view, bool has_space);

@@ -25,6 +25,8 @@ constexpr int kLowSpaceIntervalDivisor = 4;
 constexpr size_t kMaxErasureCount = 16;  // Transactions per release.
 // One scan appends at most this fraction of the free space.
 constexpr uint64_t kFreeSizeDivisor = 4;
+// The rest of the usable space is for the records and the padding of the copies, and for their last segment.
+constexpr uint64_t kUsableSizeDivisor = 2;
 constexpr size_t kMaxOutputCount = 256;
 // Fewer spare extents of a stream are not worth a commit.
 constexpr size_t kMinFreedSpareCount = 4;
@@ -158,6 +160,8 @@ class ValueCollector::Implementation {
       term_.release_time = start_time + scale_interval(settings_.release_delay);
     }
 
+    // Its copies would be refused until other space is freed. The next scan selects fewer segments.
+    if (term_.scan && term_.scan->get_selected_size() > storage.view.usable_disk_size) end_scan();
     if (!term_.window_scn) term_.window_scn = commit_point.scn;
     // While a lagging site or a snapshot holds back deletion, a relocation would only take more space.
     const bool is_deleted = storage.deletion_scn >= *term_.window_scn ||
@@ -267,7 +271,7 @@ class ValueCollector::Implementation {
   RelocationLimits update_limits(const ValueUsage& usage, const StorageStatus& storage) {
     const TimePoint now = site_.get_time();
     RelocationLimits limits{
-        std::min(storage.free_disk_size / kFreeSizeDivisor, storage.view.usable_disk_size)};
+        std::min(storage.free_disk_size / kFreeSizeDivisor, storage.view.usable_disk_size / kUsableSizeDivisor)};
     std::erase_if(term_.retry_times, [&](const auto& entry) { return entry.second <= now; });
     for (const auto& [range, time] : term_.retry_times) limits.excluded_ranges.push_back(range);
 
@@ -315,14 +319,17 @@ class ValueCollector::Implementation {
     term_.scan = std::make_unique<RelocationScan>(site_, settings_, std::move(ranges), std::move(tables));
   }
 
+  void end_scan() {
+    term_.copy_utilization = term_.scan->estimate_copy_utilization();
+    term_.scan.reset();
+    term_.window_scn.reset();
+  }
+
   void continue_scan(const SiteView& view) {
     if (term_.scan->is_finished()) {
       for (const StreamRange& range : term_.scan->get_ranges())
         term_.retry_times[range] = site_.get_time() + settings_.retry_interval;
-      term_.copy_utilization = term_.scan->estimate_copy_utilization();
-      term_.scan.reset();
-      term_.window_scn.reset();
-      return;
+      return end_scan();
     }
     const RelocationScan::Progress progress = term_.scan->run_step(view, term_.has_space);
     const std::lock_guard lock(statistics_mutex_);
