@@ -14,6 +14,9 @@ constexpr Duration kLargeFrameTimePerByte = 5ns;
 // The time limit falls by half of the time that apply is behind, and rises by a tenth of the other time.
 constexpr int kFallDivisor = 2;
 constexpr int kRiseDivisor = 10;
+// After this lag, the primary may have queued far more transactions than apply handles within the time limit.
+constexpr Duration kStallLag = 1s;
+constexpr uint64_t kMinWindowSizeAfterStall = 64 * kKibibyte;
 
 uint64_t subtract_saturating(uint64_t size, uint64_t subtrahend) { return size - std::min(size, subtrahend); }
 
@@ -28,6 +31,7 @@ void CreditController::add_sample(const Sample& sample) {
   time_limit_ += lag > settings_->overload_backlog_time ? -step / kFallDivisor : step / kRiseDivisor;
   time_limit_ =
       std::min(std::max(time_limit_, settings_->overload_backlog_time), settings_->max_backlog_time);
+  follows_stall_ = lag >= kStallLag || (follows_stall_ && time_limit_ < settings_->max_backlog_time);
   update_window(backlog_size, sample.applied_size - previous.applied_size);
 
   credit_ = {sample.received_scns};
@@ -56,7 +60,9 @@ Duration CreditController::estimate_backlog_time(const Sample& sample, uint64_t 
 void CreditController::update_window(uint64_t backlog_size, uint64_t applied_size) {
   // Below this, the estimate measures the interval between batches and not the apply rate.
   if (backlog_time_ < settings_->overload_backlog_time / 4) {
-    window_size_ = UINT64_MAX;
+    const bool grows_gradually = follows_stall_ && window_size_ < settings_->max_backlog_size;
+    window_size_ =
+        grows_gradually ? std::max(window_size_ + applied_size, kMinWindowSizeAfterStall) : UINT64_MAX;
     return;
   }
   const auto get_size_applied_in = [&](std::chrono::duration<double> duration) {

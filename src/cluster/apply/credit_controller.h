@@ -44,6 +44,7 @@ class CreditController {
   Sample last_sample_;
   Duration backlog_time_{};
   uint64_t window_size_ = UINT64_MAX;
+  bool follows_stall_ = false;  // Until time_limit_ has recovered, the window grows only by what is applied.
   ApplyCredit credit_;
 };
 

@@ -73,6 +73,17 @@ TEST_F(CreditControllerTest, StopsCommitsWhileApplyIsStopped) {
   EXPECT_EQ(run_ticks(100, 1000, 5000).committed_size, 100 * 1000);
 }
 
+TEST_F(CreditControllerTest, AdmitsCommitsThatQueuedDuringAStallGradually) {
+  constexpr uint64_t kApplyRate = 5000;
+  run_ticks(500, 1000, 0);
+  run_ticks(20, 0, kApplyRate);
+  ASSERT_EQ(applied_size, end_size);
+  EXPECT_LE(run_ticks(100, kMebibyte, kApplyRate).max_backlog_size,
+            kApplyRate * (settings.max_backlog_time / settings.tick_interval));
+  run_ticks(1000, 1000, kApplyRate);
+  EXPECT_EQ(controller.get_credit().limit, ApplyLimit::kBacklogSize);
+}
+
 TEST_F(CreditControllerTest, DrainsInheritedBacklogWithoutPause) {
   end_size = 1000 * 1000;
   EXPECT_EQ(run_ticks(2200, 1000, 1000).longest_pause_tick_count, 0);

@@ -270,8 +270,8 @@ class ValueCollector::Implementation {
 
   RelocationLimits update_limits(const ValueUsage& usage, const StorageStatus& storage) {
     const TimePoint now = site_.get_time();
-    RelocationLimits limits{
-        std::min(storage.free_disk_size / kFreeSizeDivisor, storage.view.usable_disk_size / kUsableSizeDivisor)};
+    RelocationLimits limits{std::min(storage.free_disk_size / kFreeSizeDivisor,
+                                     storage.view.usable_disk_size / kUsableSizeDivisor)};
     std::erase_if(term_.retry_times, [&](const auto& entry) { return entry.second <= now; });
     for (const auto& [range, time] : term_.retry_times) limits.excluded_ranges.push_back(range);
 
