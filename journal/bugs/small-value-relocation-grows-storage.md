@@ -18,3 +18,6 @@ The plan still assumes `relocation_rate`, which a scan cannot reach with a round
 **A wrong premise of the test.** It failed at seed 10, and at seed 3 once retention holds had shifted the schedule. Holds, the scan's pauses and the batch count
 (4, 16 and 32 all failed) were wrong guesses. The simulator draws writer limits of 0 to 2,048 units of work, so the batches ran in slices;
 a server always has 8,192. The test now uses the server's limits, with the same workload and assertion. Twelve seeds pass, 10 and 12 among them, and 3 of 3 fail without the fix.
+
+**Still failing with rare seeds.** Seeds 288 and 303 of about 340 failed. In both, steps of one scan took up to 100 and 220 ms while the client kept committing, so its redo exceeded the copies.
+Why those steps are slow was not determined. A variant of the test that left out the time between two scans failed in the same way, and was dropped.
