@@ -12,4 +12,7 @@
 | Fail the reservation itself | A statement with an outdated plan must reach the writer, which is what replaces that plan |
 | Refuse only values beyond the start of the new numbering | After two calls of `setval`, the start of the first is no longer stored |
 
+**Open.** A tester, a model, found three remaining cases: a block that the instance had reserved before the `setval`, a later rename, and two calls beside a schema change of the old transaction.
+It also found a cost, which stays because repeated values are worse: a block that only inserts now gets 40001, where its commit took new values before.
+
 **Tests.** `OldSnapshotTakesNoValueAfterASetval` and `test_old_snapshot_takes_no_value_of_a_replaced_numbering`. The second replaces a case that required the old numbering to continue, which was the bug; PostgreSQL continues at the new value.
