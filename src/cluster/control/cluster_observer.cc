@@ -140,7 +140,6 @@ void ClusterObserver::set_newest_record(const ClusterRecord& record) {
                record.promotion ? " promoting=" + record.promotion->target : "");
   if (has_pending_promotion()) promotion_time_ = loop_.get_time();
   newest_record_ = record;
-  record_time_ = loop_.get_time();
   on_record_();
 }
 

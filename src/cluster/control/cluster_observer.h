@@ -60,8 +60,6 @@ class ClusterObserver {
 
   [[nodiscard]] ConfigurationStore& get_store() const { return store_; }
   [[nodiscard]] const std::optional<ClusterRecord>& get_newest_record() const { return newest_record_; }
-  // For how long that record has been the newest.
-  [[nodiscard]] Duration get_record_age() const { return loop_.get_time() - record_time_; }
   // For how long this process has run without a statement and without a pending promotion in its record.
   [[nodiscard]] Duration get_promotion_age() const {
     return has_pending_promotion() ? Duration::zero() : loop_.get_time() - promotion_time_;
@@ -114,7 +112,6 @@ class ClusterObserver {
   uint64_t stored_barrier_term_ = 0;
   bool is_own_site_open_primary_ = false;
   std::optional<ClusterRecord> newest_record_;
-  TimePoint record_time_;
   StoreSnapshot snapshot_;
   Bytes stored_record_value_;
   std::optional<TimePoint> snapshot_time_;

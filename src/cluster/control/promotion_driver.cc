@@ -459,25 +459,6 @@ Task<StepResult> PromotionDriver::copy_tails(const RoleInputs& inputs, std::stri
   co_return Duration::zero();
 }
 
-// Until then, a primary with grants can cancel the switchover without the store, and commit again.
-Task<Result<>> PromotionDriver::fence_switchover_source(const RoleInputs& inputs) {
-  const ClusterRecord& record = inputs.record;
-  if (record.promotion->reason != PromotionReason::kSwitchover || !record.configuration.requires_standby() ||
-      source_fenced_promotion_id_ == record.promotion->id ||
-      is_mutation_enabled(Mutation::kSwitchoverSkipsPrimary))
-    co_return Result<>();
-  const std::string& primary = record.configuration.primary_site;
-  const Result<std::optional<SiteStatus>> status =
-      co_await context_.clients.fence_site(primary, record, context_.settings.peer_timeout);
-  if (!status) co_return make_error(ErrorCode::kUnavailable, "{}", status.error().message);
-  // A restarted primary may have a disk from before its cancellation.
-  if (!*status || !(*status)->is_open_primary_of(record))
-    co_return make_error(ErrorCode::kConflict, "the primary, site {}, has failed during the switchover",
-                         primary);
-  source_fenced_promotion_id_ = record.promotion->id;
-  co_return Result<>();
-}
-
 Task<StepResult> PromotionDriver::cancel_promotion(const RoleInputs& inputs, Error cause) {
   if (inputs.record.is_detached && inputs.record.configuration.primary_site != inputs.site)
     co_return tl::unexpected(std::move(cause));
@@ -495,9 +476,6 @@ Task<StepResult> PromotionDriver::continue_promotion(const RoleInputs& inputs) {
   // Closing this site stops the acknowledgements that need it. Reads on the old primary stop only with its
   // leases, and must stop before the new primary acknowledges a write.
   if (!record.is_detached && !context_.is_stored(record)) co_return context_.get_idle_delay();
-  const Result<> source_fence = co_await fence_switchover_source(inputs);
-  if (is_undecided(source_fence)) co_return context_.settings.retry_interval / 4;
-  if (!source_fence) co_return co_await cancel_promotion(inputs, source_fence.error());
   const Result<Duration> grant_time = co_await grant_fence_.fence_live_terms(inputs);
   if (!grant_time && grant_time.error().code == ErrorCode::kConflict && context_.observer.are_peers_current())
     co_return co_await cancel_promotion(inputs, grant_time.error());

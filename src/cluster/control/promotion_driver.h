@@ -51,8 +51,6 @@ class PromotionDriver {
   Task<Result<SiteStatuses>> fence_sites(const RoleInputs& inputs, std::vector<std::string> sites);
   // The same for the sites that a lossless promotion depends on.
   Task<Result<SiteStatuses>> fence_consulted_sites(const RoleInputs& inputs);
-  // Stores the promotion of a switchover on the primary. Fails with kConflict if it must be cancelled.
-  Task<Result<>> fence_switchover_source(const RoleInputs& inputs);
   Task<StepResult> cancel_promotion(const RoleInputs& inputs, Error cause);
   // Fails unless every other site is named as off, or is fenced while the command still runs. `statuses` has
   // the sites that this one has fenced.
@@ -77,7 +75,6 @@ class PromotionDriver {
   std::vector<std::string> requested_sites_off_;  // In that series.
   std::optional<uint64_t> uncopied_promotion_id_;
   uint64_t fenced_promotion_id_ = 0;
-  uint64_t source_fenced_promotion_id_ = 0;
   WallTime fenced_time_{};
   std::array<ReceivedTime, kMaxStreamCount> tail_times_;  // Of this site.
   CommandConfirmation confirmation_;

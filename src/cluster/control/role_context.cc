@@ -31,27 +31,16 @@ Task<StepResult> RoleContext::commit_record(const RoleInputs& inputs, ClusterRec
                   : store_record(inputs, next, requires_unchanged_leases);
   const Result<> outcome = co_await task;
   if (!outcome) co_return tl::unexpected(outcome.error());
-  announce_record(std::move(next));
-  co_return Duration::zero();
-}
 
-Task<StepResult> RoleContext::cancel_switchover_without_store(const RoleInputs& inputs) {
-  ClusterRecord next = cancel_role_change(inputs.record);
-  advance_version(inputs.record, next, loop.get_wall_time());
-  const Result<> outcome = co_await store_detached_record(inputs, next);
-  if (outcome) announce_record(std::move(next));
-  co_return get_step_result(outcome);
-}
-
-void RoleContext::announce_record(ClusterRecord record) {
-  observer.offer_record(record);
-  const RecordChanged notification{std::move(record)};
+  observer.offer_record(next);
+  const RecordChanged notification{std::move(next)};
   for (const SiteTopology& site : identity.sites) {
     for (uint32_t instance = 1; instance <= site.instance_count; ++instance) {
       RpcClient& client = clients.get_client({site.name, {instance}, Service::kAgent});
       if (client.get_queued_size() < kMebibyte) client.send_notification(notification);
     }
   }
+  co_return Duration::zero();
 }
 
 // In the next term, frames that only the present standby holds would make the primary's intact disk look old.

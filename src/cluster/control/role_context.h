@@ -40,15 +40,11 @@ struct RoleContext {
   // the other agents. With `requires_unchanged_leases` it fails if a lease was renewed since the snapshot.
   Task<StepResult> commit_record(const RoleInputs& inputs, ClusterRecord next,
                                  bool requires_unchanged_leases = false);
-  // Cancels the switchover of inputs.record in the site record, from which the store gets it later. That
-  // excludes the promotion of the target, which must be stored in the same site record.
-  Task<StepResult> cancel_switchover_without_store(const RoleInputs& inputs);
   // Also stores inputs.record as the newest that the site has seen.
   Task<StepResult> update_site_record(const RoleInputs& inputs, SiteRole role,
                                       const ClusterConfiguration& configuration, SiteControlState control);
 
  private:
-  void announce_record(ClusterRecord record);
   Task<Result<>> drain_early_shipping(const RoleInputs& inputs);
   Task<Result<>> store_record(const RoleInputs& inputs, const ClusterRecord& next,
                               bool requires_unchanged_leases);

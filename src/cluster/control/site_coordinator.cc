@@ -172,10 +172,6 @@ Task<StepResult> SiteCoordinator::execute_step(const RoleInputs& inputs) {
   }
   if (is_store_behind(record)) co_return co_await restore_stored_record(inputs);
   if (is_target) co_return co_await promotion_driver_.continue_promotion(inputs);
-  if (role == SiteRole::kPrimary && is_switchover_stalled_without_store(record)) {
-    spdlog::warn("cancelling a switchover without etcd");
-    co_return co_await context_.cancel_switchover_without_store(inputs);
-  }
   if ((role == SiteRole::kPrimary || record.is_restart_pending()) && is_role_change_stalled(record)) {
     spdlog::warn("cancelling a role change that makes no progress");
     auto task = context_.commit_record(inputs, cancel_role_change(record));
@@ -289,18 +285,8 @@ bool SiteCoordinator::is_role_change_stalled(const ClusterRecord& record) const 
              context_.settings.switchover_timeout;
 }
 
-// A target of cluster version 6 would not wait until the primary has stored its promotion. The lease shows
-// that commits can resume, and that the standby will learn of the cancellation.
-bool SiteCoordinator::is_switchover_stalled_without_store(const ClusterRecord& record) const {
-  return !record.configuration.switchover_target.empty() && !record.promotion && !record.is_detached &&
-         record.configuration.requires_standby() && get_active_version() != kFirstClusterVersion &&
-         context_.observer.get_record_age() >= context_.settings.switchover_timeout &&
-         context_.observer.get_store_downtime() > context_.settings.store_timeout &&
-         context_.loop.get_time() < context_.lease_holder.get_deadline();
-}
-
-// The store is behind after a promotion or a cancellation without it, after it has lost its own data, and
-// while it holds the record only under kReleasedRecordKey.
+// The store is behind after a promotion without it, after it has lost its own data, and while it holds the
+// record only under kReleasedRecordKey.
 bool SiteCoordinator::is_store_behind(const ClusterRecord& record) const {
   const ClusterObserver& observer = context_.observer;
   const std::optional<ClusterRecord>& stored = observer.get_snapshot().record;

@@ -33,7 +33,6 @@ class SiteCoordinator {
   Task<StepResult> resolve_forks(const RoleInputs& inputs);
   Task<StepResult> restore_stored_record(const RoleInputs& inputs);
   [[nodiscard]] bool is_role_change_stalled(const ClusterRecord& record) const;
-  [[nodiscard]] bool is_switchover_stalled_without_store(const ClusterRecord& record) const;
   [[nodiscard]] bool is_store_behind(const ClusterRecord& record) const;
   // Whether the site retains void redo that is not known to be exported. If so, asks the storage process.
   bool poll_void_export(const RoleInputs& inputs);

@@ -55,7 +55,6 @@ enum class Mutation {
   kFenceSkipsEmptySite,
   kSkipGrantWait,
   kIgnorePromotionAge,
-  kSwitchoverSkipsPrimary,
 };
 
 #ifdef REDOGUARD_MUTATIONS

@@ -91,7 +91,8 @@ void FaultInjector::restart_standby_without_store() {
   operator_.set_repair_percent(100);
 }
 
-// The target may store its promotion before or after the primary has cancelled the switchover.
+// The target may store its promotion before or after `switchover_timeout`, which the primary's outage
+// exceeds.
 void FaultInjector::lose_store_in_switchover() {
   if (!restore_cluster() || !operator_.get_configuration().requires_standby()) return;
   const std::string primary = operator_.get_configuration().primary_site;
