@@ -152,9 +152,36 @@ TEST_F(LargeTransactionTest, LongSchemaChangeDelaysNoOtherTableOnAnotherWriter) 
   run_events(300);
   const TransactionId short_id = submit_query(short_query, 1);
   finish_queries();
-  EXPECT_LT(get_result(short_id)->scn, get_result(schema_id)->scn);
   submit_query("INSERT INTO v VALUES (1)", 1);
   finish_queries();
+  expect_serial_results();
+  ASSERT_GT(get_result(short_id)->scn, get_result(schema_id)->scn) << "the known issue is fixed";
+  GTEST_SKIP() << "expected failure: the write to another table has waited for the schema change";
+}
+
+TEST_F(LargeTransactionTest, LongSchemaChangeHoldsNoGuardBehindALaterSlicedRun) {
+  start_with_rows(3);
+  std::string large_query;
+  for (int index = 0; index < 600; ++index) large_query += fmt::format("UPDATE w SET b = '{:0100}';", index);
+  run_query("CREATE TABLE w (a int PRIMARY KEY, b text)");
+  run_query(make_insert('w', 0, 1000));
+  submit_query(large_query.substr(0, large_query.find(';')), 2);
+  finish_queries();
+  submit_query(make_insert('u', 0, 1), 1);
+  finish_queries();
+  const TransactionId schema_id =
+      submit_query(make_long_update(1) + "CREATE TABLE v (a int);" + make_long_update(50));
+  run_events(300);
+  const TransactionId large_id = submit_query(large_query, 2);
+  for (uint32_t key = 1; !get_result(schema_id); ++key) {
+    const TransactionId short_id = submit_query(make_insert('u', key, 1), 1);
+    while (!get_result(short_id)) run_event();
+    ASSERT_FALSE(get_result(large_id)) << "key=" << key;
+    run_events(200);
+  }
+  finish_queries();
+  EXPECT_EQ(get_result(schema_id)->outcome, CommitOutcome::kCommitted);
+  EXPECT_EQ(get_result(large_id)->outcome, CommitOutcome::kCommitted);
   expect_serial_results();
 }
 

@@ -35,11 +35,6 @@ bool overwrite_value(const RunContext& run, const TreeId& tree, NodeEditor& leaf
   return true;
 }
 
-void write_catalog_version_id(const RunContext& run, PageId guard_id, uint64_t stamp) {
-  if (run.pages.open_page_for_write(guard_id) != nullptr)
-    write_field(run.pages, guard_id, kCatalogVersionIdOffset, stamp);
-}
-
 // `value` is empty for a delete.
 void annotate_catalog_write(TreeStore& store, ByteSpan key, std::optional<ByteSpan> value) {
   annotate_catalog_row_change(
@@ -197,16 +192,10 @@ std::optional<uint64_t> read_catalog_version_id(const RunContext& run) {
 
 void TreeStore::bump_catalog_version_id() {
   const uint64_t stamp = run_->control.generate_random() | 1;
-  write_catalog_version_id(*run_, get_guard_page(run_->stream), stamp);
-  // Every transaction of another instance needs its guard, so a sliced run takes those only at its end.
-  run_->control.defer_action(std::nullopt, [stamp](const RunContext& run) {
-    absl::InlinedVector<PageId, kMaxStreamCount> page_ids;
-    for (StreamIndex stream = 0; stream < run.stream_count; ++stream) {
-      if (stream != run.stream) page_ids.push_back(get_guard_page(stream));
-    }
-    run.pages.prefetch_pages(page_ids);
-    for (const PageId page_id : page_ids) write_catalog_version_id(run, page_id, stamp);
-  });
+  for (StreamIndex stream = 0; stream < run_->stream_count; ++stream) {
+    if (run_->pages.open_page_for_write(get_guard_page(stream)) == nullptr) continue;
+    write_field(run_->pages, get_guard_page(stream), kCatalogVersionIdOffset, stamp);
+  }
 }
 
 std::optional<TreeStore::RowPosition> TreeStore::locate_row(const TreeId& tree, ByteSpan key,
