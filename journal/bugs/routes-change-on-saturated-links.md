@@ -23,4 +23,7 @@ and delayed that peer's probes. The changes kept causing each other. The last ro
 
 **Cost.** After a loss of chunks, an asynchronous standby needs about five round trips to reach a window of 2 MiB. No commit waits for it. Separate machines were not measured again.
 
+The first version also restarted the window for a new session of the receiver. That slowed the catch-up of a restarted site, and failed
+`SingleStreamCatchesUpFasterThanOneWindowPerRoundTrip` with seed 6. A new session now keeps the window.
+
 **Test.** `RouteChangeOnSaturatedLinksCausesNoSeriesOfChanges`.

@@ -201,6 +201,8 @@ void Shipper::process_acknowledgement(const Acknowledgement& acknowledgement) {
       std::ranges::any_of(cursors_, [](const auto& entry) { return !entry.second.acknowledged; });
   advance_cursors();
   if (needs_rewind_) {
+    // A restart of the receiver says nothing about the path, so the window keeps its size.
+    if (is_new_session) window_.discard_samples(0);
     rewind_cursors();
   } else if (is_send_blocked_ || has_new_stream) {
     send_chunks();
