@@ -106,7 +106,8 @@ TEST(PartitionedPrimaryTest, LossOfTheDirectRouteNeverMakesTheStandbyUnreachable
         const auto unreachable_count = std::make_shared<int>();
         network.add_exchange_observer(RenewMembership::kType, [=](const Network::Exchange& exchange) {
           if (exchange.client != host) return;
-          const MemberHealth health = decode_value<RenewMembership>(exchange.request.header)->health;
+          const MemberHealth health =
+              decode_value<RenewMembership>(exchange.request.header, {}, exchange.request.version)->health;
           *unreachable_count += std::ranges::count(health.reachable_sites, "b") == 0 ? 1 : 0;
         });
         partition.cut_link(host, {"b"});
