@@ -23,6 +23,12 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | etcd | On saturated cores the leader can still move to the distant site. Once, with 700 ms links to the leader, commits stopped for 11 s because no election was requested |
 | Backup | An increment still verifies all shared files of its directory. `verify` does not compare a reference's own checksum when its frame is intact, does not resume inside one table's indexes, and reads from the applier without throttling |
 | Random keys | A large UPDATE, a COPY of scattered keys and a DELETE that is not [prepared](decisions/prepared-deletes.md) lock whole buckets. A damaged page of a bucket stops inserts once its section needs a merge. The rows export prints all rows of a bucket with one changed page |
+| Repair | Seen: damage that is found gradually needs several restarts of apply, 10 s apart. With 1,000 damaged pages, payments fell to 60/s for 10 s, and `status` advised a seed meanwhile |
+| Membership | `coordinator_detector_` is not reset after an eviction; three coordinators were evicted within 120 ms on starved cores |
+| etcd | Seen: a refused `failover --storage-off` resets the promotion age, so a restarted standby is not confirmed as the grantor. With the clock margin, a long storage outage soon after a promotion is never confirmed either |
+| Shipping | Seed 123 of `SingleStreamCatchesUpFasterThanOneWindowPerRoundTrip` fails, for an unknown cause |
+| Memory | The arena of a prepared `DELETE`, and the computed values of all running statements of an instance, count against no limit |
+| SQL | Seen: `TRUNCATE` succeeds under a cursor on the partition's parent. `DROP SCHEMA` waits for row locks in unrelated schemas. `substring(s, E'2', '3')` of 0.7.0 changes its result. `UPDATE ... RETURNING INTO` in a trigger takes no lock |
 
 ## Closed leads
 
