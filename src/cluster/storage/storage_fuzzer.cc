@@ -35,7 +35,7 @@ void send_messages(FuzzedDataProvider& input) {
   connection->set_handlers({[](const Message&) {}, [] {}});
   const auto send_request = [&]<typename Request>(const Request& request) {
     Bytes header;
-    Encoder encoder(header);
+    Encoder encoder(header, get_active_version());
     encoder.write_value(request);
     while (!header.empty() && input.ConsumeBool()) {
       header[input.ConsumeIntegralInRange<size_t>(0, header.size() - 1)] = input.ConsumeIntegral<char>();
