@@ -333,11 +333,12 @@ bool is_page_of_earlier_tree(const RunContext& run, PageId page_id) {
   // The owner formats an extent's first page, and the second one too if it makes a trunk of the first.
   PageId first_id{page_id.value / kExtentPageCount * kExtentPageCount};
   if (PageStack::is_trunk(*run.pages.read_page(first_id))) ++first_id.value;
-  const auto get_stamp = [&](PageId id) {
-    return load_field<uint64_t>(*run.pages.read_page(id), kTreeStampOffset);
-  };
-  return page_id > first_id && first_id >= get_guard_page(run.stream_count) &&
-         get_stamp(page_id) != get_stamp(first_id);
+  if (page_id <= first_id || first_id < get_guard_page(run.stream_count)) return false;
+  const auto owner_stamp = load_field<uint64_t>(*run.pages.read_page(first_id), kTreeStampOffset);
+  const Page& page = *run.pages.read_page(page_id);
+  // A page that storage has deleted meanwhile reads as zeros, and the stamp of the catalog is 0 too.
+  const bool is_deleted = page.header.scn == Scn{} && load_field<PageType>(page, 0) == PageType::kUnused;
+  return is_deleted || load_field<uint64_t>(page, kTreeStampOffset) != owner_stamp;
 }
 
 void free_node(const RunContext& run, const TreeId& tree, PageId page_id) {

@@ -97,6 +97,19 @@ TEST(UnusedPageTest, ListsEveryPageOfADroppedTreeExceptForTrunks) {
   });
 }
 
+TEST(UnusedPageTest, DeletedPageInAnExtentOfTheCatalogIsUnused) {
+  MemoryPages pages({.stream_count = 1});
+  const RunContext& run = pages.get_context();
+  pages.run_transaction(0, [&] {
+    for (const uint64_t index : {0, 1})
+      format_tree_page(run.pages, {kExtentPageCount + index}, PageType::kNode, {.stamp = 0});
+  });
+  pages.run_transaction(0, [&] {
+    EXPECT_FALSE(is_page_of_earlier_tree(run, {kExtentPageCount + 1}));
+    EXPECT_TRUE(is_page_of_earlier_tree(run, {kExtentPageCount + 2}));
+  });
+}
+
 // Extents 1 to 500 are listed in the trunk, which is the first page of extent 501.
 TEST(UnusedPageTest, DropLeaksOnlyTheExtentsInADamagedTrunk) {
   MemoryPages pages({.stream_count = 1, .skipped_page_id = PageId{501 * kExtentPageCount}});
