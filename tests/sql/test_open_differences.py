@@ -1,6 +1,5 @@
 """Open bugs in SQL. The last statement of each case must give PostgreSQL's result, or 0A000."""
 
-import psycopg
 import pytest
 
 CASES = {
@@ -94,31 +93,6 @@ def test_open_difference(comparison, name):
         raise DifferenceFound(comparison.differences)
 
 
-@pytest.mark.xfail(strict=True, raises=DifferenceFound, reason="the session takes the value before the check")
-def test_refused_insert_takes_no_sequence_value(shared_cluster):
-    insert = "INSERT INTO revoked.payments DEFAULT VALUES"
-    with shared_cluster.connect("a.1") as connection:
-        connection.execute(
-            """CREATE ROLE revoked_clerk; CREATE SCHEMA revoked;
-            CREATE TABLE revoked.payments (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY);
-            GRANT USAGE ON SCHEMA revoked TO revoked_clerk;
-            GRANT INSERT ON revoked.payments TO revoked_clerk"""
-        )
-        try:
-            for statement in ("SET ROLE revoked_clerk", insert, insert, "RESET ROLE"):
-                connection.execute(statement)
-            connection.execute("REVOKE INSERT ON revoked.payments FROM revoked_clerk")
-            connection.execute("SET ROLE revoked_clerk")
-            with pytest.raises(psycopg.errors.InsufficientPrivilege):
-                connection.execute(insert)
-            connection.execute("RESET ROLE")
-            next_id = connection.execute(insert + " RETURNING id").fetchone()[0]
-        finally:
-            connection.execute("RESET ROLE; DROP SCHEMA revoked CASCADE; DROP ROLE revoked_clerk")
-    if next_id != 3:
-        raise DifferenceFound(f"next_id={next_id}")
-
-
 @pytest.mark.xfail(strict=True, raises=DifferenceFound, reason="the session looks for the schema only once")
 def test_user_schema_of_another_session_is_found(shared_cluster):
     with shared_cluster.connect() as connection, shared_cluster.connect() as administrator:
@@ -128,37 +102,3 @@ def test_user_schema_of_another_session_is_found(shared_cluster):
         administrator.execute("DROP SCHEMA late_owner; DROP ROLE late_owner")
     if schema != "late_owner":
         raise DifferenceFound(f"current_schema={schema}")
-
-
-@pytest.mark.xfail(strict=True, raises=DifferenceFound, reason="the new numbering is found by its name")
-def test_setval_before_a_rename_repeats_no_value(shared_cluster):
-    with shared_cluster.connect() as reader, shared_cluster.connect() as administrator:
-        administrator.execute("CREATE SEQUENCE advanced_ids")
-        reader.execute("BEGIN; SELECT count(*) FROM pg_class")
-        administrator.execute("SELECT setval('advanced_ids', 100)")
-        administrator.execute("ALTER SEQUENCE advanced_ids RENAME TO renamed_ids")
-        first_value = administrator.execute("SELECT nextval('renamed_ids')").fetchone()
-        try:
-            values = reader.execute("SELECT nextval('advanced_ids') FROM generate_series(1, 200)").fetchall()
-        except psycopg.errors.SerializationFailure:
-            values = []
-        reader.execute("ROLLBACK")
-        administrator.execute("DROP SEQUENCE renamed_ids")
-    if first_value in values:
-        raise DifferenceFound(f"nextval returned {first_value} twice")
-
-
-@pytest.mark.xfail(strict=True, raises=DifferenceFound, reason="a snapshot refuses a replaced numbering")
-def test_inserts_without_returning_commit_beside_a_setval(shared_cluster):
-    with shared_cluster.connect() as loader, shared_cluster.connect() as administrator:
-        administrator.execute("CREATE TABLE loaded_rows (id bigserial PRIMARY KEY, amount int)")
-        loader.execute("BEGIN")
-        loader.execute("INSERT INTO loaded_rows (amount) VALUES (1)")
-        administrator.execute("SELECT setval('loaded_rows_id_seq', 100)")
-        try:
-            loader.execute("INSERT INTO loaded_rows (amount) SELECT generate_series(1, 300)")
-        except psycopg.errors.SerializationFailure as error:
-            raise DifferenceFound(str(error)) from error
-        finally:
-            loader.execute("ROLLBACK")
-            administrator.execute("DROP TABLE loaded_rows")

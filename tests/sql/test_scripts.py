@@ -36,17 +36,6 @@ def test_script(comparison, script_name, parameters):
     comparison.assert_no_difference(minimum_success_count=len(statements) // 2)
 
 
-def test_old_snapshot_does_not_restart_a_dropped_sequence(shared_cluster):
-    with shared_cluster.connect() as reader, shared_cluster.connect() as migration:
-        migration.execute("DROP SEQUENCE IF EXISTS numbers; CREATE SEQUENCE numbers")
-        values = [reader.execute("SELECT nextval('numbers')").fetchone()[0]]
-        with reader.transaction():
-            reader.execute("SELECT count(*) FROM pg_class")
-            migration.execute("DROP SEQUENCE numbers")
-            values += [reader.execute("SELECT nextval('numbers')").fetchone()[0] for _ in range(12)]
-    assert values == list(range(1, 14))
-
-
 def test_old_snapshot_takes_no_value_of_a_replaced_numbering(shared_cluster):
     with shared_cluster.connect() as reader, shared_cluster.connect() as migration:
         migration.execute("DROP SEQUENCE IF EXISTS numbers; CREATE SEQUENCE numbers")

@@ -67,6 +67,58 @@ TEST_F(SequenceTest, OldSnapshotTakesNoValueAfterASetval) {
   EXPECT_THAT(first_->run_query("SELECT nextval('numbers')"), HasSubstr("D(2001)"));
 }
 
+TEST_F(SequenceTest, OldSnapshotTakesNoValueOfItsInstancesBlockAfterASetval) {
+  first_->run_query(
+      "CREATE SEQUENCE numbers CACHE 1000; CREATE TABLE items (id bigint DEFAULT nextval('numbers'))");
+  for (const std::string_view query :
+       {"SELECT nextval('numbers')", "INSERT INTO items DEFAULT VALUES RETURNING id",
+        "FETCH 1 FROM next_numbers"}) {
+    first_->run_query(
+        "BEGIN; DECLARE next_numbers CURSOR FOR SELECT nextval('numbers') FROM generate_series(1, 9)");
+    EXPECT_THAT(first_->run_query(query), EndsWith("Z(T)")) << query;
+    second_->run_query("SELECT setval('numbers', 1)");
+    EXPECT_THAT(first_->run_query(query), EndsWith("E(40001) Z(E)")) << query;
+    first_->run_query("ROLLBACK");
+  }
+}
+
+TEST_F(SequenceTest, OldSnapshotWithASchemaChangeTakesNoValueAfterSetvalsAndARename) {
+  first_->run_query("CREATE SEQUENCE numbers");
+  first_->run_query("BEGIN; CREATE SEQUENCE own_numbers");
+  for (const std::string_view query : {"SELECT setval('numbers', 100)", "SELECT setval('numbers', 200)",
+                                       "ALTER SEQUENCE numbers RENAME TO renamed"})
+    second_->run_query(query);
+  EXPECT_THAT(first_->run_query("SELECT nextval('own_numbers')"), HasSubstr("D(1)"));
+  EXPECT_THAT(first_->run_query("SELECT nextval('numbers')"), EndsWith("E(40001) Z(E)"));
+}
+
+TEST_F(SequenceTest, CachedCatalogVersionReplacesASecondSnapshotOnlyWhileItIsCurrent) {
+  engine_.set_behavior({.has_cached_pages = true});
+  first_->run_query("CREATE SEQUENCE numbers CACHE 1000");
+  first_->run_query("BEGIN; SELECT * FROM accounts");
+  const uint64_t snapshot_count = engine_.get_counters().snapshot_count;
+  EXPECT_THAT(first_->run_query("SELECT nextval('numbers')"), HasSubstr("D(1)"));
+  EXPECT_EQ(engine_.get_counters().snapshot_count, snapshot_count);
+  second_->run_query("SELECT setval('numbers', 100)");
+  engine_.set_behavior({.has_cached_pages = true, .commit_point_lag = 1});
+  EXPECT_THAT(first_->run_query("SELECT nextval('numbers')"), EndsWith("E(40001) Z(E)"));
+}
+
+TEST_F(SequenceTest, CommitReplacesOnlyUnreadValuesOfARemovedNumbering) {
+  first_->run_query("CREATE TABLE items (id serial PRIMARY KEY, amount int)");
+  int value = 0;
+  for (const std::string_view query :
+       {"SELECT 1", "SELECT currval('items_id_seq')", "SELECT max(id) FROM items"}) {
+    first_->run_query("BEGIN; INSERT INTO items (amount) VALUES (0)");
+    second_->run_query(fmt::format("SELECT setval('items_id_seq', {})", value += 1000));
+    EXPECT_EQ(first_->run_query("INSERT INTO items (amount) SELECT generate_series(1, 300)"),
+              "C(INSERT 0 300) Z(T)");
+    first_->run_query(query);
+    EXPECT_EQ(first_->run_query("COMMIT"), query == "SELECT 1" ? "C(COMMIT) Z(I)" : "E(40001) Z(I)") << query;
+  }
+  EXPECT_THAT(first_->run_query("SELECT count(*), min(id) FROM items"), HasSubstr("D(301,1001)"));
+}
+
 TEST_F(SequenceTest, UncommittedDefinitionAppliesButCannotMoveTheSequenceBack) {
   first_->run_query("CREATE SEQUENCE numbers");
   first_->run_query("SELECT nextval('numbers')");

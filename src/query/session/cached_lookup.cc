@@ -4,6 +4,7 @@
 #include "query/program/cached_page_run.h"
 #include "query/session/errors.h"
 #include "query/session/transaction_snapshot.h"
+#include "query/tree/tree_store.h"
 
 namespace redoguard {
 namespace {
@@ -105,6 +106,15 @@ std::optional<Bytes> run_cached_lookup(SessionContext& context, const ProgramBui
   }
   if (cached != nullptr) cached->lookup_policy.record_hit(hit->has_fetched_values);
   return std::move(hit->output);
+}
+
+bool is_catalog_version_current(SessionContext& context, uint64_t catalog_version_id) {
+  SnapshotSource& source = context.environment.engine.get_snapshot_source();
+  const std::optional<CommitPoint> commit_point = source.get_commit_point();
+  if (!commit_point) return false;
+  CachedPageRun run(source, *commit_point, context.identity.access.stream_count);
+  return read_catalog_version_id(run.get_context()) == catalog_version_id &&
+         validate_pages(context, *commit_point, run.get_read_page_ids());
 }
 
 }  // namespace redoguard

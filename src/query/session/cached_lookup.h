@@ -11,4 +11,7 @@ namespace redoguard {
 [[nodiscard]] std::optional<Bytes> run_cached_lookup(SessionContext& context, const ProgramBuilder& builder,
                                                      WallTime transaction_time, bool can_use_writer);
 
+// True only if a snapshot that is opened now has `catalog_version_id`. Waits for one validation at most.
+[[nodiscard]] bool is_catalog_version_current(SessionContext& context, uint64_t catalog_version_id);
+
 }  // namespace redoguard

@@ -39,13 +39,25 @@ void SequenceAllocator::return_value(uint64_t sequence_id, ByteSpan sequence, ui
                                      int64_t value) {
   const std::lock_guard lock(mutex_);
   const auto found = blocks_.find(sequence_id);
-  if (found == blocks_.end()) return;
-  Block& block = found->second;
-  if (block.reserved_count == 0 || block.generation != generation || !block.serves_definition(sequence) ||
-      sql::SequenceRange{sequence_id, value, block.values.increment}.get_value(1) != block.values.first_value)
-    return;
-  block.values.first_value = value;
-  ++block.values.count;
+  if (found != blocks_.end() && found->second.serves_definition(sequence))
+    found->second.prepend_range({sequence_id, value, 0, 1}, generation);
+}
+
+void SequenceAllocator::return_range(const sql::SequenceRange& range, size_t sequence_hash,
+                                     uint64_t generation) {
+  const std::lock_guard lock(mutex_);
+  const auto found = blocks_.find(range.sequence_id);
+  if (found != blocks_.end() && found->second.sequence_hash == sequence_hash)
+    found->second.prepend_range(range, generation);
+}
+
+void SequenceAllocator::Block::prepend_range(const sql::SequenceRange& range, uint64_t session_generation) {
+  const sql::SequenceRange joined{values.sequence_id, range.first_value, values.increment,
+                                  range.count + values.count};
+  if (reserved_count != 0 && generation == session_generation &&
+      (range.count == 1 || range.increment == values.increment) &&
+      joined.get_value(range.count) == values.first_value)
+    values = joined;
 }
 
 void SequenceAllocator::discard_values(uint64_t sequence_id) {
@@ -62,10 +74,10 @@ bool SequenceAllocator::is_busy(uint64_t sequence_id, ByteSpan sequence) {
          (!found->second.waiters.empty() || found->second.reserved_count >= kMinBusyValueCount);
 }
 
-bool SequenceAllocator::is_replaced(uint64_t sequence_id) {
+uint64_t SequenceAllocator::get_unconfirmed_reservation_id(uint64_t sequence_id) {
   const std::lock_guard lock(mutex_);
   const auto found = blocks_.find(sequence_id);
-  return found != blocks_.end() && found->second.is_replaced;
+  return found != blocks_.end() ? found->second.unconfirmed_reservation_id : 0;
 }
 
 void SequenceAllocator::reserve_values(Engine& engine, uint64_t sequence_id, ByteSpan sequence,
@@ -116,7 +128,7 @@ void SequenceAllocator::finish_reservation(uint64_t sequence_id, ByteSpan reques
     block.sequence = std::move(reservation.sequence);
     block.sequence_hash = std::hash<ByteSpan>()(block.sequence);
     block.values = reservation.values;
-    block.is_replaced = reservation.is_replaced;
+    block.unconfirmed_reservation_id = reservation.lacks_definition ? ++unconfirmed_reservation_count_ : 0;
   }
   block.reserved_count = block.values.count;
   const std::vector<std::function<void(CommitResult)>> waiters = std::exchange(block.waiters, {});

@@ -24,12 +24,14 @@ class SequenceAllocator : public std::enable_shared_from_this<SequenceAllocator>
                                                      uint64_t generation);
   // Undoes the take_value of the unused `value`, unless a later value has been taken. It is then a gap.
   void return_value(uint64_t sequence_id, ByteSpan sequence, uint64_t generation, int64_t value);
+  // The same for several values, which have `sequence_hash`.
+  void return_range(const sql::SequenceRange& range, size_t sequence_hash, uint64_t generation);
   // Makes a gap of the remaining values.
   void discard_values(uint64_t sequence_id);
   // Whether the values of another reservation would soon be used.
   [[nodiscard]] bool is_busy(uint64_t sequence_id, ByteSpan sequence);
-  // Whether a reservation has found that setval or a restart has replaced that numbering.
-  [[nodiscard]] bool is_replaced(uint64_t sequence_id);
+  // 0, unless the last reservation has found no committed definition. It is then unique to that reservation.
+  [[nodiscard]] uint64_t get_unconfirmed_reservation_id(uint64_t sequence_id);
   // Reserves values unless some remain. `callback` gets the result on any thread; other sessions may have
   // taken the values by then. See sql::reserve_current_values for `may_be_uncommitted`.
   void reserve_values(Engine& engine, uint64_t sequence_id, ByteSpan sequence, bool may_be_uncommitted,
@@ -44,6 +46,9 @@ class SequenceAllocator : public std::enable_shared_from_this<SequenceAllocator>
       return values.count > 0 && generation == session_generation && serves_definition(definition);
     }
 
+    // Does nothing unless `range` directly precedes `values`.
+    void prepend_range(const sql::SequenceRange& range, uint64_t session_generation);
+
     Bytes sequence;           // The definition for which `values` were reserved.
     Bytes outdated_sequence;  // The last one that the writer has replaced with `sequence`.
     size_t sequence_hash = 0;
@@ -51,7 +56,7 @@ class SequenceAllocator : public std::enable_shared_from_this<SequenceAllocator>
     sql::SequenceRange values;
     uint64_t reserved_count = 0;
     TimePoint reservation_time;
-    bool is_replaced = false;
+    uint64_t unconfirmed_reservation_id = 0;
     std::vector<std::function<void(CommitResult)>> waiters;  // Not empty during a reservation.
   };
 
@@ -59,6 +64,7 @@ class SequenceAllocator : public std::enable_shared_from_this<SequenceAllocator>
 
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, Block> blocks_;
+  uint64_t unconfirmed_reservation_count_ = 0;
 };
 
 }  // namespace redoguard

@@ -77,6 +77,7 @@ bool Session::report_error(sql::SqlError error) {
     if (read_error) error = std::move(*read_error);
   }
   append_report(Severity::kError, error, context_.output);
+  if (error.code == sqlstate::kInsufficientPrivilege) context_.sequences.release_returned_values();
   const bool is_in_block = transaction_.state.block >= TransactionBlock::kExplicit;
   coordinator_.roll_back_transaction(is_in_block ? TransactionBlock::kFailed : TransactionBlock::kIdle);
   if (!transaction_.state.savepoint) context_.sequences.skip_rolled_back_values(0);

@@ -187,6 +187,13 @@ void SessionSequences::return_values(size_t position) {
   position_ = history_.size();
 }
 
+void SessionSequences::release_returned_values() {
+  for (const TakenRange& range : std::exchange(returned_values_, {})) {
+    context_.environment.sequence_allocator->return_range(range.values, range.sequence_hash,
+                                                          context_.identity.access.generation);
+  }
+}
+
 void SessionSequences::end_round() {
   history_.clear();
   position_ = 0;

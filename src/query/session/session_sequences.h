@@ -28,6 +28,8 @@ class SessionSequences final : public SequenceLender {
   [[nodiscard]] size_t mark_position() override { return position_ = history_.size(); }
   void return_values(size_t position) override;
 
+  // Gives the values that a rewind has returned, and that its repetition has not used, back to the instance.
+  void release_returned_values();
   // The values that were taken before this call can no longer be returned. It is position 0.
   void end_round();
   void start_transaction() {

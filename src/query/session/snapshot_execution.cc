@@ -614,12 +614,10 @@ int64_t SnapshotExecution::take_next_value(uint64_t sequence_id, ByteSpan sequen
     sql::throw_error(sqlstate::kReadOnlyTransaction, "cannot execute nextval() in a read-only transaction");
   try {
     const int64_t value = context_.sequences.take_next_value(sequence_id, sequence);
-    // A writer refuses the values of an outdated plan, but this one may reach the client before any commit.
-    if (context_.environment.sequence_allocator->is_replaced(sequence_id)) {
-      sql::throw_error(
-          sqlstate::kSerializationFailure,
-          "could not serialize access: a sequence was set or restarted after this transaction began");
-    }
+    // The commit of a write replaces the values of a removed numbering, unless a result has shown them.
+    const bool reports_only_row_count = !plan_.returns_rows && plan_.kind >= sql::StatementKind::kInsert &&
+                                        plan_.kind <= sql::StatementKind::kCopyFrom;
+    if (!reports_only_row_count) transaction_.numbering_check.check_numbering(sequence_id, sequence);
     return value;
   } catch (const sql::SqlError& error) {
     // A writer cannot repeat any other error of a reservation.

@@ -9,6 +9,7 @@ namespace redoguard {
 
 Transaction::Transaction(SessionContext& context)
     : snapshot(context),
+      numbering_check(context, snapshot),
       program(context.environment.settings.max_program_size, sql::generate_random_seed(),
               {context.identity.user_name, context.identity.role_id}),
       context_(context),

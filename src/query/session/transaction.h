@@ -2,6 +2,7 @@
 
 #include "query/program/lock_rows_program.h"
 #include "query/program/program_builder.h"
+#include "query/session/numbering_check.h"
 #include "query/session/transaction_snapshot.h"
 #include "query/session/write_set.h"
 #include "query/sql/catalog/constraint_modes.h"
@@ -102,6 +103,7 @@ class Transaction {
 
   TransactionState state;
   TransactionSnapshot snapshot;
+  NumberingCheck numbering_check;
   ProgramBuilder program;
   uint64_t last_savepoint_number = 0;
   size_t replayed_statement_count = 0;  // These have changed the snapshot without prepare_undo.

@@ -25,6 +25,15 @@ sql::SqlError read_failure(Decoder& decoder) {
   return error;
 }
 
+// Whether the statement of `gap` lacks a privilege, and the session has taken sequence values for it.
+// `decoder` is at the first of `result_count` results, which the failure follows.
+bool is_refused_after_nextval(const ProgramBuilder& program, const ResponseSlot& gap, uint32_t result_count,
+                              Decoder decoder) {
+  if (program.get_statements()[gap.statement_index].sequence_values.empty()) return false;
+  for (uint32_t index = 0; index < result_count; ++index) std::ignore = read_statement_result(decoder);
+  return read_failure(decoder).code == sqlstate::kInsufficientPrivilege;
+}
+
 }  // namespace
 
 void TransactionCoordinator::begin_step(uint64_t position) {
@@ -391,8 +400,10 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output) {
     return true;
   }
   // Inside a savepoint the client may continue with ROLLBACK TO, which needs the earlier statements on the
-  // snapshot.
-  if (has_failed && !gaps_[header.result_count].has_savepoint) {
+  // snapshot. Only there are privileges checked before a statement takes sequence values.
+  if (has_failed && !gaps_[header.result_count].has_savepoint &&
+      !(is_deferring() && is_refused_after_nextval(transaction.program, gaps_[header.result_count],
+                                                   header.result_count, decoder))) {
     group_.finish_group(false);
     // As if the steps after the failed statement had been skipped.
     const ResponseSlot gap = gaps_[header.result_count];

@@ -195,6 +195,7 @@ const CommitPoint& TransactionSnapshot::open_snapshot() {
   if (!opened) throw_read_error(opened.error());
   check_standby_lag(context_, *opened);
   registration_ = engine.get_snapshot_source().register_snapshot(*opened);
+  opening_flush_count_ = context_.flush_count;
   return commit_point_.emplace(*opened);
 }
 
@@ -347,6 +348,7 @@ void TransactionSnapshot::restore_snapshot(SavedSnapshot saved_snapshot) {
 
 void TransactionSnapshot::release_snapshot() {
   commit_point_.reset();
+  opening_flush_count_.reset();
   registration_.reset();
   discard_changes();
   dependencies_ = {};

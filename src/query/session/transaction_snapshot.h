@@ -45,6 +45,8 @@ class TransactionSnapshot {
   void advance_to_scn(Scn scn);
   [[nodiscard]] bool is_scn_revealed() const { return is_scn_revealed_; }
   [[nodiscard]] bool is_pinned() const { return is_pinned_; }
+  // Whether the client has received no response since the snapshot was opened.
+  [[nodiscard]] bool is_from_current_request() const { return opening_flush_count_ == context_.flush_count; }
   // Waits until this instance has reached `scn`, so that the next snapshot includes it. Returns the SCN
   // reached.
   Scn wait_for_scn(Scn scn);
@@ -77,6 +79,7 @@ class TransactionSnapshot {
   std::optional<sql::DecompressionBatch::Registration>
       decompression_;  // Of the values that a scan has reached.
   ScnVector dependencies_;
+  std::optional<uint64_t> opening_flush_count_;  // Absent for a restored snapshot.
   bool is_pinned_ = false;
   bool is_scn_revealed_ = false;
 };

@@ -22,35 +22,6 @@ std::optional<SequenceShare> find_next_positions(const SequenceDivision& divisio
   return std::nullopt;
 }
 
-// The definition that has the state of `sequence`. A restart, a DROP and an uncommitted CREATE have none.
-std::optional<NamedSequence> find_committed_sequence(TreeStore& store, const NamedSequence& sequence) {
-  const uint64_t id = sequence.definition.id;
-  const std::optional<CatalogObject> named =
-      CatalogResolver({}, make_row_reader(store)).find_object(ObjectKind::kSequence, sequence.name);
-  if (named && named->name.kind == ObjectKind::kSequence) {
-    auto definition = decode_record<SequenceDefinition>(named->definition);
-    if (definition.id == id) return NamedSequence{std::move(definition), named->name.name};
-    if (definition.previous_id == id || definition.id == sequence.definition.previous_id) return std::nullopt;
-  }
-  // It may have been renamed.
-  for (const CatalogObject& object : list_objects(store)) {
-    if (object.name.kind != ObjectKind::kSequence) continue;
-    auto definition = decode_record<SequenceDefinition>(object.definition);
-    if (definition.id == id) return NamedSequence{std::move(definition), object.name.name};
-  }
-  return std::nullopt;
-}
-
-// Whether another numbering has taken the name of `sequence`, which has no committed definition.
-bool is_numbering_replaced(TreeStore& store, const NamedSequence& sequence, bool may_be_uncommitted) {
-  const std::optional<CatalogObject> named =
-      CatalogResolver({}, make_row_reader(store)).find_object(ObjectKind::kSequence, sequence.name);
-  if (!named || named->name.kind != ObjectKind::kSequence) return false;
-  const auto committed = decode_record<SequenceDefinition>(named->definition);
-  return may_be_uncommitted ? committed.previous_id == sequence.definition.id
-                            : committed.id != sequence.definition.previous_id;
-}
-
 // Positions are those of sequence_share.h.
 struct RemainingPositions {
   SequenceState state;
@@ -104,6 +75,24 @@ std::optional<SequenceState> find_sequence_state(TreeStore& store, uint64_t sequ
   return row ? std::optional(decode_record<SequenceState>(*row)) : std::nullopt;
 }
 
+std::optional<NamedSequence> find_committed_sequence(TreeStore& store, const NamedSequence& sequence) {
+  const uint64_t id = sequence.definition.id;
+  const std::optional<CatalogObject> named =
+      CatalogResolver({}, make_row_reader(store)).find_object(ObjectKind::kSequence, sequence.name);
+  if (named && named->name.kind == ObjectKind::kSequence) {
+    auto definition = decode_record<SequenceDefinition>(named->definition);
+    if (definition.id == id) return NamedSequence{std::move(definition), named->name.name};
+    if (definition.previous_id == id || definition.id == sequence.definition.previous_id) return std::nullopt;
+  }
+  // It may have been renamed.
+  for (const CatalogObject& object : list_objects(store)) {
+    if (object.name.kind != ObjectKind::kSequence) continue;
+    auto definition = decode_record<SequenceDefinition>(object.definition);
+    if (definition.id == id) return NamedSequence{std::move(definition), object.name.name};
+  }
+  return std::nullopt;
+}
+
 SequenceState read_sequence_state(TreeStore& store, const SequenceDefinition& sequence,
                                   const HistoryBranch& branch) {
   const auto [state, direction, step, available, share] = find_remaining_positions(store, sequence, branch);
@@ -146,19 +135,17 @@ SequenceReservation reserve_current_values(TreeStore& store, const NamedSequence
                                            bool may_be_uncommitted, uint64_t max_count,
                                            const HistoryBranch& branch) {
   const std::optional<NamedSequence> found = find_committed_sequence(store, sequence);
-  const bool is_replaced = !found && is_numbering_replaced(store, sequence, may_be_uncommitted);
   const NamedSequence& committed = found ? *found : sequence;
   if (!may_be_uncommitted)
     return {reserve_sequence_values(store, committed.definition, max_count, branch), encode_record(committed),
-            is_replaced};
+            !found};
   constexpr std::string_view kFeature =
       "nextval that moves a sequence back, in the transaction that has altered it";
   SequenceDefinition definition = sequence.definition;
   if ((definition.increment > 0) != (committed.definition.increment > 0)) throw_unsupported(kFeature);
   definition.is_cyclic &= committed.definition.is_cyclic;
   try {
-    return {reserve_sequence_values(store, definition, max_count, branch), encode_record(sequence),
-            is_replaced};
+    return {reserve_sequence_values(store, definition, max_count, branch), encode_record(sequence), !found};
   } catch (const SqlError& error) {
     if (error.code == sqlstate::kSequenceGeneratorLimitExceeded && sequence.definition.is_cyclic)
       throw_unsupported(kFeature);

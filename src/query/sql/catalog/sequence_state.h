@@ -20,6 +20,10 @@ struct SequenceState {
 // nullopt before the first reservation.
 [[nodiscard]] std::optional<SequenceState> find_sequence_state(TreeStore& store, uint64_t sequence_id);
 
+// The definition that has the state of `sequence`. A restart, a DROP and an uncommitted CREATE have none.
+[[nodiscard]] std::optional<NamedSequence> find_committed_sequence(TreeStore& store,
+                                                                   const NamedSequence& sequence);
+
 // The state as clients see it. After a forced promotion it is just before the share of `branch`, so that a
 // copy of the database repeats no value of the lost commits.
 [[nodiscard]] SequenceState read_sequence_state(TreeStore& store, const SequenceDefinition& sequence,
@@ -31,9 +35,8 @@ struct SequenceState {
 
 struct SequenceReservation {
   SequenceRange values;
-  Bytes sequence;  // The encoded NamedSequence to which `values` conform.
-  bool is_replaced =
-      false;  // A committed setval or restart has begun a numbering that may have `values` too.
+  Bytes sequence;                 // The encoded NamedSequence to which `values` conform.
+  bool lacks_definition = false;  // See find_committed_sequence.
 };
 
 // Like reserve_sequence_values with the committed definition, if `sequence` has one. With
