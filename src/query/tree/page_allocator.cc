@@ -359,6 +359,7 @@ void defer_page_release(const RunContext& run, const TreeId& tree, PageId page_i
 
 std::optional<PageAllocator> PageAllocator::open_state(const RunContext& run, const TreeId& tree,
                                                        StreamIndex stream) {
+  if (tree == kMissingTree) return std::nullopt;
   const PageId page_id = get_tree_allocation_page(tree, stream);
   const Page* page =
       check_tree_page(run, run.pages.open_page_for_write(page_id), page_id, PageType::kAllocation, tree);

@@ -54,7 +54,7 @@ class PageAllocator {
     uint16_t used_size = 0;
   };
 
-  // Opens the allocation page for writing. Empty if it is missing.
+  // Opens the allocation page for writing. Empty if it or `tree` is missing.
   [[nodiscard]] static std::optional<PageAllocator> open_state(const RunContext& run, const TreeId& tree,
                                                                StreamIndex stream);
 

@@ -97,6 +97,15 @@ TEST(UnusedPageTest, ListsEveryPageOfADroppedTreeExceptForTrunks) {
   });
 }
 
+// Its stamp and the numbers of its allocation pages would match the fixed pages of the catalog.
+TEST(PageAllocatorTest, MissingTreeHasNoAllocationState) {
+  MemoryPages pages({.stream_count = 4});
+  pages.run_transaction(0, [&] {
+    for (StreamIndex stream = 0; stream < 4; ++stream)
+      EXPECT_FALSE(PageAllocator::open_state(pages.get_context(), kMissingTree, stream));
+  });
+}
+
 TEST(UnusedPageTest, DeletedPageInAnExtentOfTheCatalogIsUnused) {
   MemoryPages pages({.stream_count = 1});
   const RunContext& run = pages.get_context();
