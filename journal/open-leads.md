@@ -28,7 +28,7 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | etcd | Seen: a refused `failover --storage-off` resets the promotion age, so a restarted standby is not confirmed as the grantor. With the clock margin, a long storage outage soon after a promotion is never confirmed either |
 | Shipping | Seed 123 of `SingleStreamCatchesUpFasterThanOneWindowPerRoundTrip` fails, for an unknown cause |
 | Memory | The arena of a prepared `DELETE`, and the computed values of all running statements of an instance, count against no limit |
-| SQL | Seen: `TRUNCATE` succeeds under a cursor on the partition's parent. `DROP SCHEMA` waits for row locks in unrelated schemas. `substring(s, E'2', '3')` of 0.7.0 changes its result. `UPDATE ... RETURNING INTO` in a trigger takes no lock |
+| SQL | Seen: `TRUNCATE` succeeds under a cursor on the partition's parent. `substring(s, E'2', '3')` of 0.7.0 changes its result. `UPDATE ... RETURNING INTO` in a trigger takes no lock |
 
 ## Closed leads
 

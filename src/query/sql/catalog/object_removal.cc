@@ -12,6 +12,10 @@
 namespace redoguard::sql {
 namespace {
 
+bool have_equal_encodings(const TableDefinition& left, const TableDefinition& right) {
+  return encode_table_record({.definition = left}) == encode_table_record({.definition = right});
+}
+
 class ObjectRemoval {
  public:
   ObjectRemoval(SchemaStatement& statement, bool cascades)
@@ -41,7 +45,7 @@ class ObjectRemoval {
     }
     for (const TableRecord& table : tables) {
       if (!is_dropped(table.definition.get_object_name())) {
-        remove_dependent_parts(table.definition.name);
+        if (has_dependent_parts(table)) remove_dependent_parts(table.definition.name);
       } else if (table.definition.partition && !table.definition.partition->referenced_columns.empty()) {
         remove_references_to_parent(table.definition);
       }
@@ -137,6 +141,14 @@ class ObjectRemoval {
     }
   }
 
+  [[nodiscard]] bool has_dependent_parts(const TableRecord& record) const {
+    return std::ranges::any_of(list_definitions(record), [&](const TableDefinition* stored) {
+      TableDefinition definition = *stored;
+      return !erase_dependent_parts(record, definition).empty() || !have_equal_encodings(definition, *stored);
+    });
+  }
+
+  // Reads the row again, because an earlier removal may have changed it. That locks the table.
   void remove_dependent_parts(const std::string& table_name) {
     const std::optional<TableRecord> record = find_table_record(store_, table_name);
     if (!record) return;
@@ -145,8 +157,7 @@ class ObjectRemoval {
       const std::vector<std::string> dropped_columns = erase_dependent_parts(*record, definition);
       if (!dropped_columns.empty()) {
         apply_table_change(statement_, *record, drop_columns(definition, dropped_columns));
-      } else if (encode_table_record({.definition = definition}) !=
-                 encode_table_record({.definition = *stored})) {
+      } else if (!have_equal_encodings(definition, *stored)) {
         edit_table(store_, *record, [&](TableDefinition& edited) { edited = definition; });
       }
     }
