@@ -18,7 +18,7 @@ The lost history cannot contain that slot, because a promotion of the primary wo
 
 **My first version dropped acknowledged commits.** It also began the branch while a site was unreachable. A tester, a model, let b and c return with intact disks: the new version of the record was a fork of theirs,
 and the serving site a superseded it, where it had adopted their record before. So the branch now requires that every site answers (`NewStoreGetsTheUnchangedRecordWhileASiteIsUnreachable`).
-**Open:** with an unreachable site the values can still repeat. By reading, the same fork remains if two sites answer with empty disks and later get their original disks back; the seeds would cause it anyway.
+With an unreachable site the values could still repeat, until [an empty store waited for that site](outdated-primary-on-a-new-etcd.md). **Open:** by reading, the same fork remains if two sites answer with empty disks and later get their original disks back; the seeds would cause it anyway.
 
 **Cost.** A loss of etcd together with a lost site and a restart of the standby's storage makes the sequences jump. A restore of such a database takes that branch for every SCN.
 

@@ -191,7 +191,7 @@ void ClusterObserver::accept_snapshot(const std::vector<StoredValue>& values) {
   for (size_t index = 0; index < snapshot_.leases.size(); ++index) {
     accept_lease(snapshot_.leases[index], values[index + 2]);
   }
-  snapshot_time_ = now;
+  if (!std::exchange(snapshot_time_, now)) snapshot_.record_change_time = now;
   const Bytes& record_value = values[values[0].revision == 0 ? 1 : 0].value;
   // A store that has lost writes reuses their revisions.
   if (values[0].revision != snapshot_.record_revision || record_value != stored_record_value_) {

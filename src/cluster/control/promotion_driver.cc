@@ -48,7 +48,7 @@ bool PromotionDriver::is_promoted(const RoleInputs& inputs, const FailoverOption
   }
   // A promotion that lost the store or another site halfway can only be finished without it.
   if (record.is_detached) return !record.promotion || promotion.sites_off == options.sites_off;
-  return options.sites_off.empty() || context_.has_store_majority();
+  return options.sites_off.empty() || context_.is_store_usable();
 }
 
 PromotionEvidence PromotionDriver::collect_evidence(const RoleInputs& inputs, const SiteStatuses& statuses) {
@@ -57,7 +57,7 @@ PromotionEvidence PromotionDriver::collect_evidence(const RoleInputs& inputs, co
           statuses,
           inputs.forks,
           confirmer_.collect_confirmations(inputs.record, statuses),
-          context_.has_store_majority()};
+          context_.is_store_usable()};
 }
 
 Result<ClusterRecord> PromotionDriver::plan_requested_failover(const RoleInputs& inputs,
@@ -75,7 +75,7 @@ Result<ClusterRecord> PromotionDriver::plan_requested_failover(const RoleInputs&
     return make_error(ErrorCode::kUnavailable, "the other sites have not been polled yet");
   }
   for (const ClusterRecord& record : request.unknown_records) {
-    if (context_.has_store_majority() && !record.is_detached && record.get_id() != inputs.record.get_id() &&
+    if (context_.is_store_usable() && !record.is_detached && record.get_id() != inputs.record.get_id() &&
         record.is_in_lineage(inputs.record.get_id())) {
       return make_error(ErrorCode::kUnavailable, "site {} has not read configuration version {} from etcd",
                         inputs.site, record.configuration.version);
@@ -125,7 +125,7 @@ Task<Result<EpochRecord>> PromotionDriver::preview_manual_failover(RoleInputs in
   if (next->is_restart_pending())
     co_return make_error(ErrorCode::kUnavailable, "site {} is restarting", inputs.site);
   if (!next->is_detached) {
-    // has_store_majority stays true for a while after the store has failed.
+    // is_store_usable stays true for a while after the store has failed.
     StoreTransaction poll;
     auto task = context_.observer.execute_transaction(std::move(poll));
     const Result<bool> response = co_await task;

@@ -58,18 +58,6 @@ TEST_F(RecordOrderTest, VersionDoesNotOrderTheRecordsOfARegressedStore) {
   EXPECT_FALSE(can_supersede_fork(record_, current, statuses_, false));
 }
 
-// A resumed primary has written any change to a new store, before it has reached its successor.
-TEST_F(RecordOrderTest, OutdatedPrimaryDoesNotSupersedeItsLosslessSuccessor) {
-  ClusterRecord outdated = initial_record_;
-  advance_version(initial_record_, outdated, WallTime{});
-  promote_site("b");
-  restart_storage("b");
-  ASSERT_TRUE(record_.history.back().promotion.is_lossless);
-  ASSERT_EQ(compare_records(outdated, record_), RecordOrder::kForked);
-  ASSERT_TRUE(can_supersede_fork(outdated, record_, statuses_, true)) << "the known issue is fixed";
-  GTEST_SKIP() << "expected failure: the outdated primary deposes the sites that hold later commits";
-}
-
 TEST_F(RecordOrderTest, PromotionUnderAReplacedRecordIsReportedAsLossyAndExported) {
   const ClusterRecord current = change_protection(initial_record_, ProtectionMode::kMaximumProtection, "c");
   adopt_record("c");

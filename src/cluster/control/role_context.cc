@@ -2,10 +2,26 @@
 
 #include "cluster/control/branch_rules.h"
 #include "cluster/control/messages.h"
+#include "cluster/control/role_rules.h"
 #include "common/base/mutation.h"
 #include "common/protocol/early_shipping_messages.h"
 
 namespace redoguard {
+namespace {
+
+// The site whose forced promotion loses no commit if inputs.record is current, or else loses least.
+std::string select_advised_site(const RoleInputs& inputs) {
+  const ClusterConfiguration& configuration = inputs.record.configuration;
+  const auto has_kept_running = [&](const std::string& site) {
+    return check_promotable(inputs.record, site, inputs.statuses) && inputs.statuses.at(site).is_verified();
+  };
+  if (has_kept_running(configuration.primary_site)) return configuration.primary_site;
+  if (configuration.requires_standby() && has_kept_running(configuration.synchronous_site))
+    return configuration.synchronous_site;
+  return find_newest_site(inputs.record, inputs.statuses).value_or(inputs.site);
+}
+
+}  // namespace
 
 bool RoleContext::is_stored(const ClusterRecord& record) const {
   const std::optional<ClusterRecord>& stored = observer.get_snapshot().record;
@@ -16,6 +32,26 @@ bool RoleContext::is_stored(const ClusterRecord& record) const {
 bool RoleContext::is_serving(const RoleInputs& inputs) const {
   return inputs.get_own_status().is_open_primary_of(inputs.record) &&
          (loop.get_time() < lease_holder.get_deadline() || observer.has_recent_renewal());
+}
+
+Result<> RoleContext::check_empty_store_writable(const RoleInputs& inputs) const {
+  const ClusterRecord& record = inputs.record;
+  // A detached record rests on the operator's statement.
+  if (record.is_detached && record.get_next_primary() == inputs.site) return {};
+  // No later epoch opens during a write lease. is_serving would also count a late read of the lost store.
+  if (inputs.get_own_status().is_open_primary_of(record) && loop.get_time() < lease_holder.get_deadline())
+    return {};
+  // An earlier answer may precede a promotion through the lost store.
+  if (!observer.are_peers_polled_since(observer.get_snapshot().record_change_time))
+    return make_error(ErrorCode::kUnavailable, "the other sites have not been polled yet");
+  const std::vector<std::string> missing_sites = list_unreachable_sites(identity.sites, inputs.statuses);
+  if (missing_sites.empty()) return {};
+  const std::string target = select_advised_site(inputs);
+  return make_error(
+      ErrorCode::kConflict,
+      "etcd has no configuration record, and site {} is unreachable and may hold a newer one; {}",
+      missing_sites.front(),
+      describe_forced_promotion(record, target, identity.sites, inputs.statuses, false));
 }
 
 Task<StepResult> RoleContext::commit_record(const RoleInputs& inputs, ClusterRecord next,
@@ -61,7 +97,8 @@ Task<Result<>> RoleContext::store_record(const RoleInputs& inputs, const Cluster
                                          bool requires_unchanged_leases) {
   const ClusterObserver::StoreSnapshot& snapshot = observer.get_snapshot();
   const bool ends_forks = next.superseded_ids != inputs.record.superseded_ids &&
-                          (!snapshot.record || includes_record(next, *snapshot.record));
+                          (snapshot.record ? includes_record(next, *snapshot.record)
+                                           : check_empty_store_writable(inputs).has_value());
   if (!is_stored(inputs.record) && !ends_forks) {
     co_return make_error(ErrorCode::kUnavailable, "etcd has not confirmed configuration version {}",
                          inputs.record.configuration.version);

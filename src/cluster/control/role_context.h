@@ -31,9 +31,15 @@ struct RoleContext {
   [[nodiscard]] Duration get_idle_delay() const { return settings.peer_poll_interval; }
   // The store's snapshot holds `record`, so its leases can be judged against it.
   [[nodiscard]] bool is_stored(const ClusterRecord& record) const;
-  [[nodiscard]] bool has_store_majority() const {
-    return observer.get_store_downtime() < settings.store_outage_timeout;
+  // A store without a record counts as unavailable: its leases say nothing about those of its predecessor.
+  [[nodiscard]] bool is_store_usable() const {
+    return observer.get_store_downtime() < settings.store_outage_timeout &&
+           (observer.get_snapshot().record || !observer.has_store_answered());
   }
+  // Whether a store without a record may receive inputs.record or its successor. The primary of that record
+  // then gets a write lease, so this fails while an unreachable site may have been promoted through the lost
+  // store. The error is kUnavailable until the other sites have been polled.
+  [[nodiscard]] Result<> check_empty_store_writable(const RoleInputs& inputs) const;
   // This site is the open primary, and one of its instances holds the write lease.
   [[nodiscard]] bool is_serving(const RoleInputs& inputs) const;
   // Replaces inputs.record with `next` in the store, or in the site record if either is detached, and tells

@@ -32,7 +32,7 @@ bool has_verified_site(const ClusterRecord& record, const SiteStatuses& statuses
 std::optional<std::string_view> find_sites_off_cause(const ClusterRecord& record,
                                                      const SiteStatuses& statuses, bool has_store_majority) {
   if (record.is_detached) return "the last promotion was made without etcd";
-  if (!has_store_majority) return "etcd has no majority";
+  if (!has_store_majority) return "etcd has no majority or no configuration record";
   if (!has_verified_site(record, statuses)) return "every reachable site has restarted";
   return std::nullopt;
 }

@@ -447,16 +447,6 @@ TEST_F(RoleRulesTest, NewStoreGetsTheUnchangedRecordWhileASiteIsUnreachable) {
   EXPECT_FALSE(may_have_lost_successor(record_, sites_, statuses_));
 }
 
-// The record does not show that two sites were lost with the store, and have been seeded since.
-TEST_F(RoleRulesTest, ForcedPromotionAfterSeedsDistrustsTheGenerationsOfANewStore) {
-  record_.promotion = Promotion{.id = 99, .target = "b", .reason = PromotionReason::kManualFailover};
-  statuses_.erase("a");
-  ASSERT_NE(begin_epoch(record_, sites_, statuses_, /*is_store_new=*/true).branch.last_generation,
-            kUnknownGeneration)
-      << "the known issue is fixed";
-  GTEST_SKIP() << "expected failure: the promotion can repeat a generation";
-}
-
 TEST_F(RoleRulesTest, ForeignDatabaseIsRefused) {
   statuses_["c"].storage.view.record.configuration.database_id = {8};
   statuses_["c"].control.epoch_ids = {55};

@@ -170,7 +170,16 @@ Task<StepResult> SiteCoordinator::execute_step(const RoleInputs& inputs) {
                            "site {} was promoted without etcd, but another primary is open", inputs.site);
     }
   }
-  if (is_store_behind(record)) co_return co_await restore_stored_record(inputs);
+  if (is_store_behind(record)) {
+    const Result<> evidence =
+        context_.observer.get_snapshot().record ? Result<>() : context_.check_empty_store_writable(inputs);
+    if (evidence) co_return co_await restore_stored_record(inputs);
+    // A new primary opens without the store, and may then get a grant.
+    if (role != SiteRole::kPrimary || status.is_verified() || has_restarted(record, status)) {
+      if (evidence.error().code == ErrorCode::kUnavailable) co_return context_.settings.retry_interval;
+      co_return get_step_result(evidence);
+    }
+  }
   if (is_target) co_return co_await promotion_driver_.continue_promotion(inputs);
   if ((role == SiteRole::kPrimary || record.is_restart_pending()) && is_role_change_stalled(record)) {
     spdlog::warn("cancelling a role change that makes no progress");

@@ -414,8 +414,7 @@ Task<OperatorClient::Outcome> OperatorClient::run_failover(std::string site, Fai
       co_return make_error(ErrorCode::kConflict, "--storage-off names site {}, whose storage is running",
                            other);
   }
-  if (!options.sites_off.empty() &&
-      !(is_promoted && (state->has_store_majority || state->record->is_detached))) {
+  if (!options.sites_off.empty() && !(is_promoted && (state->stored_record || state->record->is_detached))) {
     validity = co_await check_sites_stopped(options.sites_off);
     if (!validity) co_return tl::unexpected(validity.error());
   } else if (is_promoted) {

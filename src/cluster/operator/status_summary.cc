@@ -147,9 +147,12 @@ void describe_loss(SiteReport& report, const std::vector<SiteTopology>& sites, c
   const LinkReport* coordinator = responses.find_coordinator();
   const bool is_store_continuous = coordinator != nullptr && coordinator->is_store_continuous;
   const std::vector<ClusterRecord> forks = state.list_unknown_records(*state.record);
-  const PromotionEvidence evidence{
-      *state.record,           sites, state.statuses, forks, {.is_store_continuous = is_store_continuous},
-      state.has_store_majority};
+  const PromotionEvidence evidence{*state.record,
+                                   sites,
+                                   state.statuses,
+                                   forks,
+                                   {.is_store_continuous = is_store_continuous},
+                                   state.stored_record.has_value()};
   report.holds_all_commits =
       check_all_commits_held(*state.record, sites, state.statuses, report.name) &&
       check_lossless_promotion(evidence, report.name, PromotionReason::kManualFailover);

@@ -62,10 +62,13 @@ class StatusSummaryTest : public RoleRulesTest {
   }
   LinkReport& get_links(const std::string& site) { return responses_[site].links[kInstance]; }
   ClusterStatus get_status() {
-    return summarize_cluster(
-        sites_,
-        {.record = record_, .has_store_majority = true, .statuses = statuses_, .store_members = members_},
-        responses_);
+    return summarize_cluster(sites_,
+                             {.record = record_,
+                              .has_store_majority = true,
+                              .statuses = statuses_,
+                              .store_members = members_,
+                              .stored_record = record_},
+                             responses_);
   }
   // Of site b.
   std::string get_readiness() {
