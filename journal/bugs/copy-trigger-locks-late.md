@@ -8,6 +8,6 @@
 
 **Cost.** Such a `COPY` inside a block runs once more, and reports an error of its rows only after the last one has arrived. Not timed.
 
-**Open.** A plan does not know the triggers of the tables that its referential actions reach. A trial for every statement that can cascade would slow all such deletes in blocks.
+The triggers of referential actions got [their trial later](row-domains-trigger-locks-and-held-cursors.md).
 
 **Test.** `test_trigger_of_a_copy_locks_its_rows`.

@@ -11,4 +11,4 @@
 | A `SELECT` with `setval` ignored its locking clause | It runs as a schema change, without a trial run | 0A000 | `test_setval_beside_a_locking_clause_is_refused` |
 
 **Open.** A function that a development build of 0.8.0 stored has no mark, like one of 0.7.0, and [gets that meaning](previous-meaning-of-views-and-functions.md). Undoing this would change the functions of a released version instead.
-A function that returns the row of a table has never checked the domains of its columns. Without the check of `NOT NULL`, `CREATE TABLE AS` stores its NULL again, as it did before the domain was kept.
+A function that returns the row of a table checks the domains of its columns since [a later fix](row-domains-trigger-locks-and-held-cursors.md).

@@ -22,4 +22,3 @@ These were reconsidered from the code, without a new attempt.
 | `clock_timestamp()` within one statement | A write runs on any instance, any number of times, and must give equal results. A counter instead of the clock could run ahead of it. Recorded readings would move each payment with two calls to a snapshot. Advancing only inside functions would make `CHECK (t <= clock_timestamp())` refuse the time of a trigger |
 | A schema for `"$user"` that another session creates | A session that defers its statements reads no catalog, and a path for each role would end the sharing of plans |
 | A `FOR` loop over `nextval` | It only leaves a gap, so 0A000 would break working functions. Fetching in batches needs a suspended query that does not see the writes of the body |
-| The domain of a field of a `record` | Each assignment of a row would have to copy the names |

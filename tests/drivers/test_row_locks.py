@@ -218,15 +218,59 @@ def test_trigger_of_a_copy_locks_its_rows(
     assert is_locked and rows == [(2, None), (1, 7), (3, 7)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plan lacks the triggers of its actions")
-def test_trigger_of_a_referential_action_locks_its_rows(shared_cluster: Cluster) -> None:
+@pytest.mark.parametrize("prefix", ["", "SELECT FROM cards WHERE id = 1 FOR UPDATE;"])
+@pytest.mark.parametrize("table", ["cards", "owners"])
+def test_trigger_of_a_referential_action_locks_its_rows(
+    shared_cluster: Cluster, table: str, prefix: str
+) -> None:
     with shared_cluster.connect("a.2") as holder, shared_cluster.connect("a.3") as waiter:
         holder.execute(LIMIT_SCHEMA)
-        with holder.transaction(force_rollback=True):
-            holder.execute("DELETE FROM cards WHERE id = 2")
+        holder.execute(
+            "CREATE TABLE owners (id int PRIMARY KEY); INSERT INTO owners VALUES (1), (2);"
+            "ALTER TABLE cards ADD FOREIGN KEY (id) REFERENCES owners ON DELETE CASCADE"
+        )
+        with holder.transaction():
+            holder.execute(f"{prefix} DELETE FROM {table} WHERE id = 2")
             is_locked = is_blocked(waiter, "SELECT FROM limits FOR UPDATE NOWAIT")
-        holder.execute(LIMIT_REMOVAL)
-    assert is_locked
+        rows = waiter.execute("SELECT * FROM holds").fetchall()
+        holder.execute(LIMIT_REMOVAL + "; DROP TABLE owners")
+    assert is_locked and not rows
+
+
+INVOICE_SCHEMA = """
+    CREATE TABLE counters (id int PRIMARY KEY, value int);
+    INSERT INTO counters VALUES (1, 0);
+    CREATE TABLE invoices (number int PRIMARY KEY);
+    CREATE FUNCTION number_invoice() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        {} RETURNING value INTO NEW.number; RETURN NEW;
+    END $$;
+    CREATE TRIGGER number_invoice BEFORE INSERT ON invoices FOR EACH ROW EXECUTE FUNCTION number_invoice()"""
+COUNTER_WRITES = {
+    "update": "UPDATE counters SET value = value + 1 WHERE id = 1",
+    "upsert": "INSERT INTO counters VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET value = counters.value + 1",
+}
+
+
+@pytest.mark.parametrize("prefix", ["", "SELECT FROM invoices WHERE number = 0 FOR UPDATE;"])
+@pytest.mark.parametrize("write", COUNTER_WRITES)
+def test_returning_in_a_trigger_locks_its_rows(shared_cluster: Cluster, write: str, prefix: str) -> None:
+    def insert_invoices(instance: str) -> None:
+        with shared_cluster.connect(instance) as connection:
+            for _ in range(20):
+                with connection.transaction():
+                    connection.execute(prefix + "INSERT INTO invoices DEFAULT VALUES RETURNING number")
+
+    with shared_cluster.connect("a.2") as holder, shared_cluster.connect("a.3") as waiter:
+        holder.execute(INVOICE_SCHEMA.format(COUNTER_WRITES[write]))
+        try:
+            with holder.transaction():
+                holder.execute(prefix + "INSERT INTO invoices DEFAULT VALUES RETURNING number")
+                assert is_blocked(waiter, "SELECT FROM counters FOR UPDATE NOWAIT")
+            with ThreadPoolExecutor() as executor:
+                list(executor.map(insert_invoices, ["a.1", "a.2", "a.3"]))
+            assert waiter.execute("SELECT count(*), max(number) FROM invoices").fetchone() == (61, 61)
+        finally:
+            holder.execute("DROP TABLE counters, invoices; DROP FUNCTION number_invoice")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the snapshot computes all rows of the portal")

@@ -203,6 +203,9 @@ def test_functions_keep_their_meaning_or_fail(output_directory, monkeypatch):
     # A body and its result, or None if the body is also valid with another meaning.
     bodies = {
         "get_bank": ("sql", "SELECT substring(code, '1', '4') FROM orders", "ICBC"),
+        "get_letters": ("sql", "SELECT substring(code, E'2', $n$3$n$) FROM orders", "CBC"),
+        "get_letter": ("sql", "SELECT substring(code FROM '2' FOR e'1') FROM orders", "C"),
+        "get_code": ("sql", "SELECT substring(code, ('3'), (('2'))) FROM orders", "BC"),
         "get_typed_value": ("sql", f"SELECT (SELECT value + 1 FROM {ITEMS})::text FROM orders", "501"),
         "get_joined_value": ("sql", f"SELECT value::text FROM orders, {ITEMS}", "500"),
         "get_field": (
@@ -286,6 +289,17 @@ def test_catalog_shows_the_sequences_of_views_and_the_defaults_of_domains(output
         assert ["tenant.batches_id_seq" in query for (query,) in queries] == [True, True]
         with pytest.raises(psycopg.errors.DependentObjectsStillExist):
             connection.execute("DROP TABLE tenant.batches")
+
+
+@pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")
+def test_parameter_default_keeps_its_meaning(output_directory, monkeypatch):
+    definition = """CREATE OR REPLACE FUNCTION get_suffix(suffix text DEFAULT substring('abcdef', '2', '3'))
+        RETURNS text LANGUAGE sql AS 'SELECT suffix'"""
+    with connect_after_upgrade(output_directory, monkeypatch, definition) as connection:
+        assert connection.execute("SELECT get_suffix()").fetchall() == [("bcd",)]
+        query = "SELECT pg_get_function_arguments(oid) FROM pg_proc WHERE proname = 'get_suffix'"
+        (arguments,) = connection.execute(query).fetchone()
+        assert connection.execute("SELECT " + arguments.split(" DEFAULT ")[1]).fetchall() == [("bcd",)]
 
 
 @pytest.mark.skipif(not DEVELOPMENT_BUILD.is_file(), reason="REDOGUARD_DEVELOPMENT_BINARY is not set")

@@ -9,12 +9,6 @@ CASES = {
         "CREATE TABLE codes (code required)",
         "CREATE TABLE joined AS SELECT code FROM (VALUES (1)) v LEFT JOIN codes ON false",
     ],
-    "a function that returns the row of a table does not check its domains": [
-        "CREATE DOMAIN required AS int NOT NULL",
-        "CREATE TABLE codes (code required)",
-        "CREATE FUNCTION make_code() RETURNS SETOF codes LANGUAGE sql AS 'SELECT NULL::int'",
-        "CREATE TABLE copied_codes AS SELECT * FROM make_code()",
-    ],
     "ON CONFLICT matches no partial index with a wider range": [
         "CREATE TABLE orders (id int, amount int)",
         "CREATE UNIQUE INDEX ON orders (id) WHERE amount > 0",
@@ -30,14 +24,8 @@ CASES = {
         "ROLLBACK TO before_setval",
         "SELECT nextval('ids')",
     ],
-    "CREATE TABLE AS loses the domain of a field of an untyped record": [
-        "CREATE DOMAIN positive AS int CHECK (VALUE > 0)",
-        "DO $$ DECLARE item record; BEGIN SELECT 1::positive AS amount INTO item; "
-        "CREATE TABLE limits AS SELECT item.amount; END $$",
-        "INSERT INTO limits VALUES (-5)",
-    ],
-    "a cursor WITH HOLD keeps the time zone of its start": [
-        "DECLARE times CURSOR WITH HOLD FOR SELECT timestamptz '2020-01-01 00:00Z'",
+    "a cursor WITH HOLD computes its rows in the time zone of its start": [
+        "DECLARE times CURSOR WITH HOLD FOR SELECT (timestamptz '2020-01-01 00:00Z')::text",
         "SET LOCAL TimeZone = 'Asia/Tokyo'",
         "FETCH times",
     ],
@@ -61,18 +49,6 @@ CASES = {
         "INSERT INTO rates VALUES (1), (2), (3)",
         "CREATE VIEW inverse_rates AS SELECT id, 1 / (3 - id) AS inverse FROM rates",
         "SELECT * FROM inverse_rates ORDER BY id LIMIT 1",
-    ],
-    "a SET NULL action does not cancel the statement trigger that MERGE has queued": [
-        "CREATE TABLE nodes "
-        "(id int PRIMARY KEY, parent_id int REFERENCES nodes ON DELETE SET NULL, weight int)",
-        "INSERT INTO nodes VALUES (1, NULL, 0), (2, 1, 0), (3, NULL, 0)",
-        "CREATE TABLE calls (name text)",
-        "CREATE FUNCTION log_call() RETURNS trigger LANGUAGE plpgsql "
-        "AS 'BEGIN INSERT INTO calls VALUES (TG_NAME); RETURN NULL; END'",
-        "CREATE TRIGGER weights AFTER UPDATE OF weight ON nodes EXECUTE FUNCTION log_call()",
-        "MERGE INTO nodes USING (VALUES (1), (3)) v (id) ON nodes.id = v.id "
-        "WHEN MATCHED AND v.id = 1 THEN DELETE WHEN MATCHED THEN UPDATE SET weight = 1",
-        "SELECT * FROM calls",
     ],
 }
 

@@ -33,8 +33,8 @@ class RecordingPageAccess final : public PageAccess, public RowObserver {
   [[nodiscard]] sql::RowLockObserver* prepare_lock_observer(const ProgramStatement& statement,
                                                             const sql::Plan& plan) {
     const bool takes_locks = statement.locks_rows && request_.kind == ProgramKind::kLockingRead;
-    if (!takes_locks && request_.kind == ProgramKind::kLockingRead && plan.may_lock_in_routine &&
-        statement.action == StatementAction::kReport)
+    if (!takes_locks && request_.kind == ProgramKind::kLockingRead &&
+        (plan.may_lock_in_routine || plan.may_cascade) && statement.action == StatementAction::kReport)
       return &request_detector_;
     if (!takes_locks &&
         !(checks_locks_ && (statement.locks_rows || plan.kind != sql::StatementKind::kSelect)))

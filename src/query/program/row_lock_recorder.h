@@ -13,6 +13,9 @@ class LockRequestDetector final : public sql::RowLockObserver {
  public:
   void record_row_lock(const sql::Table& /*table*/, ByteSpan /*key*/,
                        sql::LockStrength /*strength*/) override {}
+  void record_returned_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override {
+    record_requested_lock(table, key, strength);
+  }
   void record_requested_lock(const sql::Table& /*table*/, ByteSpan /*key*/,
                              sql::LockStrength /*strength*/) override {
     throw StatementStopped{ProgramStatus::kNeedsSession};

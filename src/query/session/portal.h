@@ -36,6 +36,7 @@ struct HeldRows {
   }
 
   Bytes messages;
+  std::string time_zone_name;  // That of the timestamptz values in `messages`.
   size_t offset = 0;
   SessionMemory::Reservation memory;
   TimePoint transaction_start_time;  // Identifies the transaction whose rollback closes the cursor.

@@ -119,7 +119,8 @@ class Session {
   void declare_cursor(const sql::Statement& statement, const Portal* portal);
   void hold_cursor(Portal& cursor);
   // The tables of the open cursors, if `statement` may drop or truncate a table.
-  [[nodiscard]] std::set<std::string> list_cursor_tables(const sql::Statement& statement);
+  // The values are PlanTable::opens_all_partitions.
+  [[nodiscard]] std::map<std::string, bool> list_cursor_tables(const sql::Statement& statement);
   // Calls `execute`, which runs `statement` on the snapshot. Throws 55006 if that has dropped or truncated a
   // table of an open cursor.
   void run_with_cursor_check(const sql::Statement& statement, absl::FunctionRef<void()> execute);

@@ -5,6 +5,7 @@
 #include "query/session/session.h"
 #include "query/session/session_commands.h"
 #include "query/sql/catalog/catalog.h"
+#include "query/sql/catalog/partition_store.h"
 #include "query/sql/functions/coercion.h"
 #include "query/sql/planner/plan_body.h"
 #include "query/sql/types/numeric.h"
@@ -25,7 +26,8 @@ FormatCodes select_fetch_formats(const Portal& cursor, std::optional<FormatCodes
   return formats.value_or(cursor.is_binary ? "\1" : "");
 }
 
-// A cursor produces its rows as text, because only a FETCH tells which format the client expects.
+// A cursor produces its rows as text, because only a FETCH tells which format and time zone the client
+// expects.
 void append_converted_row(std::vector<sql::ResultColumn> columns, FormatCodes formats,
                           sql::TimeZone time_zone, ByteSpan row, Bytes& output) {
   sql::Arena arena;
@@ -35,7 +37,8 @@ void append_converted_row(std::vector<sql::ResultColumn> columns, FormatCodes fo
     const uint32_t size = be32toh(load_unaligned<uint32_t>(sql::take_bytes(row, sizeof(uint32_t)).data()));
     if (size == UINT32_MAX) continue;
     sql::TypeId& type = columns[index].type.id;
-    if (type == sql::TypeId::kEnum || get_format(formats, index) == sql::WireFormat::kText)
+    if (type == sql::TypeId::kEnum || (get_format(formats, index) == sql::WireFormat::kText &&
+                                       sql::get_element_type(type) != sql::TypeId::kTimestampTz))
       type = sql::TypeId::kText;
     if (sql::get_element_type(type) == sql::TypeId::kEnum)
       sql::throw_unsupported("the binary format of an array of an enum");
@@ -173,6 +176,7 @@ void Session::declare_cursor(const sql::Statement& statement, const Portal* port
 void Session::hold_cursor(Portal& cursor) {
   cursor.held_rows = std::make_unique<HeldRows>(context_.memory, transaction_.state.monotonic_start_time);
   HeldRows& held = *cursor.held_rows;
+  held.time_zone_name = context_.variables.get_values().time_zone.name;
   const uint64_t max_size = context_.environment.settings.max_buffered_result_size;
   const std::unique_ptr<SnapshotExecution> execution = std::move(cursor.suspended_execution);
   execution->fetch_cursor_rows(0, [&](ByteSpan row) {
@@ -184,13 +188,14 @@ void Session::hold_cursor(Portal& cursor) {
   });
 }
 
-std::set<std::string> Session::list_cursor_tables(const sql::Statement& statement) {
-  std::set<std::string> names;
+std::map<std::string, bool> Session::list_cursor_tables(const sql::Statement& statement) {
+  std::map<std::string, bool> names;
   if (statement.kind != sql::StatementKind::kTruncate && statement.kind != sql::StatementKind::kDropTable)
     return names;
   coordinator_.portals.visit_entries([&names](const Portal& portal) {
     if (!portal.is_cursor || portal.has_failed) return;
-    for (const sql::PlanTable& used : portal.prepared->plan->body->tables) names.insert(used.table->name);
+    for (const sql::PlanTable& used : portal.prepared->plan->body->tables)
+      names[used.table->name] |= used.opens_all_partitions;
   });
   return names;
 }
@@ -202,7 +207,15 @@ void Session::run_with_cursor_check(const sql::Statement& statement, absl::Funct
     return record ? record->tree : TreeId();
   };
   std::vector<std::pair<std::string, TreeId>> trees;
-  for (const std::string& name : list_cursor_tables(statement)) trees.emplace_back(name, find_tree(name));
+  for (const auto& [name, opens_all_partitions] : list_cursor_tables(statement)) {
+    trees.emplace_back(name, find_tree(name));
+    if (!opens_all_partitions) continue;
+    TreeStore store(transaction_.snapshot.get_run());
+    const std::optional<sql::TableRecord> record = sql::find_table_record(store, name);
+    if (!record) continue;
+    for (const std::string& partition : sql::list_partition_names(store, record->definition))
+      trees.emplace_back(partition, find_tree(partition));
+  }
   execute();
   for (const auto& [name, tree] : trees) {
     if (find_tree(name) == tree) continue;
@@ -232,11 +245,13 @@ uint64_t Session::advance_cursor(Portal& cursor, uint64_t row_count, std::option
   const uint64_t first_position = cursor.position;
   SessionMemory::Reservation batch_memory(context_.memory);
   Bytes batch;
+  const bool has_other_time_zone =
+      cursor.held_rows && cursor.held_rows->time_zone_name != context_.variables.get_values().time_zone.name;
   const auto add_row = [&](ByteSpan row) {
     ++cursor.position;
     if (!formats) return;
     batch_memory.set_size(batch.size() + row.size());
-    if (formats->find('\1') == FormatCodes::npos) {
+    if (formats->find('\1') == FormatCodes::npos && !has_other_time_zone) {
       batch.append(row);
     } else {
       append_converted_row(cursor.prepared->plan->columns, *formats,

@@ -61,7 +61,8 @@ bool may_depend_on_time_zone(const sql::Plan& plan) {
   const auto has_zone = [](const auto& column) {
     return sql::get_element_type(column.type.id) == sql::TypeId::kTimestampTz;
   };
-  return plan.calls_stored_function || std::ranges::any_of(plan.columns, has_zone) ||
+  return plan.calls_stored_function || plan.body->computes_timestamptz ||
+         std::ranges::any_of(plan.columns, has_zone) ||
          std::ranges::any_of(plan.body->tables, [&](const sql::PlanTable& used) {
            return std::ranges::any_of(used.table->columns, has_zone);
          });

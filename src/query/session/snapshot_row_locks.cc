@@ -28,12 +28,15 @@ class RowList final : public sql::RowLockObserver {
     Bytes encoded_rows;
   };
 
-  // Without `locks_written_rows`, it lists only the rows of locking clauses.
+  // Without `locks_written_rows`, it lists only the rows of locking clauses and of a routine's RETURNING.
   RowList(SessionMemory& memory, const UnavailableRowMap& unavailable_rows, bool locks_written_rows)
       : memory_(memory), unavailable_rows_(unavailable_rows), locks_written_rows_(locks_written_rows) {}
 
   void record_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override {
     if (locks_written_rows_) add_row(table, phase_, {key, strength});
+  }
+  void record_returned_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override {
+    add_row(table, phase_, {key, strength});
   }
   void record_requested_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override {
     add_row(table, phase_, {key, strength});

@@ -210,12 +210,13 @@ bool TransactionCoordinator::wait_for_unique_key(const sql::Plan& plan, const sq
 
 void TransactionCoordinator::lock_rows(LoggedStatement& statement) {
   // The commit that follows such a write waits for the locks.
-  const sql::StatementKind kind = statement.statement->kind;
-  const bool may_lock_in_routine = statement.plan->may_lock_in_routine && statement.statement->is_write &&
-                                   kind <= sql::StatementKind::kCopyFrom;
-  if (!(statement.statement->locks_rows || may_lock_in_routine) || !statement.plan->reads_table ||
-      (statement.statement->is_write && transaction.state.is_ending))
-    return;
+  if (!statement.plan->reads_table || (statement.statement->is_write && transaction.state.is_ending)) return;
+  const auto may_lock_in_routine = [&] {
+    return statement.statement->is_write && statement.statement->kind <= sql::StatementKind::kCopyFrom &&
+           (statement.plan->may_lock_in_routine || context_.environment.plans.may_fire_trigger_by_action(
+                                                       *statement.plan, transaction.snapshot.get_run()));
+  };
+  if (!statement.statement->locks_rows && !may_lock_in_routine()) return;
   if (statement.plan->random_call_count > 0) transaction.program.assign_random_seed(statement);
   const bool is_snapshot_replaceable = can_replace_snapshot();
   bool may_advance_snapshot = is_snapshot_replaceable;

@@ -101,3 +101,32 @@ BEGIN; DECLARE pending CURSOR WITH HOLD FOR SELECT id FROM receipts; COMMIT
 TRUNCATE receipts
 FETCH ALL FROM pending
 CLOSE pending
+-- A cursor uses each partition that its conditions do not exclude.
+CREATE TABLE events (id int, amount int) PARTITION BY RANGE (id)
+CREATE TABLE old_events PARTITION OF events FOR VALUES FROM (0) TO (10)
+CREATE TABLE new_events PARTITION OF events DEFAULT
+INSERT INTO events VALUES (1, 1), (11, 1)
+BEGIN; DECLARE pending CURSOR FOR SELECT id FROM events WHERE amount > 0; SAVEPOINT attempt
+TRUNCATE old_events
+ROLLBACK TO attempt
+DROP TABLE new_events
+ROLLBACK TO attempt
+TRUNCATE receipts
+FETCH ALL FROM pending
+ROLLBACK
+BEGIN; DECLARE pending CURSOR FOR SELECT id FROM events WHERE id > 10 OR id < 0
+TRUNCATE old_events
+FETCH ALL FROM pending
+COMMIT
+-- A cursor WITH HOLD formats its values in the time zone of each fetch.
+DECLARE times CURSOR WITH HOLD FOR SELECT moment, ARRAY[moment, NULL], timestamp '2020-01-01', 'text' FROM (VALUES (timestamptz '2020-01-01 00:00:00.5Z'), ('2020-07-01 00:00Z'), ('0044-03-15 12:00Z BC'), ('infinity'), (NULL)) v (moment)
+FETCH 1 FROM times
+SET TimeZone = 'America/New_York'
+FETCH ALL FROM times
+CLOSE times
+BEGIN; DECLARE times CURSOR FOR SELECT (timestamptz '2020-01-01 00:00Z' + step * interval '1 day')::text FROM generate_series(1, 2) step
+FETCH 1 FROM times
+SET LOCAL TimeZone = 'Asia/Tokyo'
+unsupported: FETCH 1 FROM times
+ROLLBACK
+RESET TimeZone

@@ -70,3 +70,40 @@ CREATE TABLE outer_rows AS SELECT l.code, f.code AS listed_code FROM (VALUES (1)
 SELECT * FROM missing_rows, outer_rows
 INSERT INTO missing_rows VALUES (1, 1, NULL)
 CREATE TABLE converted_rows AS SELECT nullif(id, id)::required FROM limits
+-- A function that returns the row of a table applies the domains of its columns.
+CREATE FUNCTION make_limit(amount int, code int) RETURNS limits LANGUAGE sql AS 'SELECT 1, amount, code'
+CREATE FUNCTION make_limits(step int) RETURNS SETOF limits LANGUAGE sql AS 'SELECT id, amount - step, nullif(code, step) FROM limits'
+CREATE FUNCTION change_limits(step int) RETURNS SETOF limits LANGUAGE sql AS 'UPDATE limits SET id = id RETURNING id, amount - step, code'
+CREATE FUNCTION join_limits() RETURNS SETOF limits LANGUAGE sql AS 'SELECT l.* FROM (VALUES (1)) v LEFT JOIN limits l ON false'
+CREATE FUNCTION claim_limit() RETURNS limits LANGUAGE sql AS 'SELECT id, amount + 1, code FROM limits ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED'
+SELECT * FROM make_limit(2, 2)
+SELECT * FROM make_limit(-2, 2)
+SELECT * FROM make_limit(2, NULL)
+SELECT * FROM make_limits(0)
+SELECT * FROM make_limits(9)
+CREATE TABLE computed_rows AS SELECT * FROM make_limits(1)
+SELECT * FROM change_limits(1)
+SELECT * FROM change_limits(9)
+SELECT * FROM join_limits()
+SELECT * FROM claim_limit()
+CREATE FUNCTION declare_limit() RETURNS limits LANGUAGE plpgsql AS 'DECLARE item limits; BEGIN item.id := 1; RETURN item; END'
+CREATE FUNCTION loop_limits() RETURNS SETOF limits LANGUAGE plpgsql AS 'DECLARE item record; BEGIN FOR item IN SELECT l.* FROM (VALUES (1), (2)) v (id) LEFT JOIN limits l USING (id) LOOP RETURN NEXT item; END LOOP; RETURN QUERY SELECT * FROM join_limits(); END'
+SELECT * FROM declare_limit()
+SELECT * FROM loop_limits()
+CREATE TABLE codes (code required)
+CREATE FUNCTION omit_row() RETURNS codes LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'
+CREATE FUNCTION omit_rows() RETURNS SETOF codes LANGUAGE plpgsql AS 'BEGIN RETURN NEXT NULL; END'
+SELECT * FROM omit_row(), omit_rows() AS other (other_code)
+-- A field of a record has the domain of its value.
+DO $$ DECLARE item record; BEGIN SELECT amount, amount + 1 AS total INTO item FROM limits; CREATE TABLE field_rows AS SELECT item.amount, item.total; END $$
+DO $$ DECLARE item record; other record; BEGIN UPDATE limits SET id = id RETURNING * INTO item; other := item; CREATE TABLE record_rows AS SELECT other.id, other.amount; END $$
+DO $$ DECLARE item record; BEGIN FOR item IN EXECUTE 'SELECT code FROM limits' LOOP CREATE TABLE loop_rows AS SELECT item.code; END LOOP; END $$
+SELECT table_name::text, column_name::text, domain_name::text FROM information_schema.columns WHERE table_schema = 'script' AND table_name IN ('field_rows', 'record_rows', 'loop_rows')
+INSERT INTO field_rows VALUES (-5, 1)
+DO $$ DECLARE item record; BEGIN SELECT * INTO item FROM limits; item.amount := 3; item.id := NULL; END $$
+DO $$ DECLARE item record; BEGIN SELECT * INTO item FROM limits; item.amount := -3; END $$
+DO $$ DECLARE item record; BEGIN SELECT * INTO item FROM limits; SELECT 1, NULL INTO item.id, item.code; END $$
+DO $$ DECLARE item record; BEGIN SELECT amount INTO item FROM limits; SELECT amount + 0 AS amount INTO item FROM limits; item.amount := -3; END $$
+DO $$ DECLARE item record; BEGIN SELECT ARRAY[amount] AS amounts INTO item FROM limits; item.amounts := ARRAY[4]; END $$
+DO $$ DECLARE item record; BEGIN SELECT NULL::int AS code INTO item; PERFORM accept(item.code); END $$
+DO $$ DECLARE item record; BEGIN SELECT * INTO item FROM limits WHERE false; PERFORM accept(item.code); END $$

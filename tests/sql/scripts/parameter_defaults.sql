@@ -25,3 +25,5 @@ CREATE FUNCTION get_amount(value int DEFAULT sum(1)) RETURNS int LANGUAGE sql AS
 CREATE FUNCTION get_amount(value int DEFAULT (SELECT 1)) RETURNS int LANGUAGE sql AS 'SELECT value'
 CREATE FUNCTION get_amount(value int DEFAULT 1) RETURNS int LANGUAGE sql AS 'SELECT value'
 unsupported: CREATE OR REPLACE FUNCTION get_amount(value int DEFAULT get_amount()) RETURNS int LANGUAGE sql AS 'SELECT value'
+CREATE FUNCTION get_match(match text DEFAULT substring('abcdef', '2', '3')) RETURNS text LANGUAGE sql AS 'SELECT $1'
+SELECT get_match()

@@ -28,3 +28,20 @@ CREATE TRIGGER open_next AFTER INSERT ON entries FOR EACH ROW EXECUTE FUNCTION o
 INSERT INTO entries VALUES (5, 3), (6, 4), (7, 5)
 INSERT INTO entries VALUES (8, 6), (9, 8)
 SELECT * FROM accounts
+-- The UPDATE of a referential action replaces the queued statement triggers of its table, also those of other columns.
+CREATE TABLE tree_nodes (id int PRIMARY KEY, parent_id int REFERENCES tree_nodes ON DELETE SET NULL ON UPDATE CASCADE, weight int)
+INSERT INTO tree_nodes VALUES (1, NULL, 0), (2, 1, 0), (3, NULL, 0), (4, 3, 0)
+CREATE TABLE tree_calls (name text)
+CREATE FUNCTION log_tree_call() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO tree_calls VALUES (TG_NAME); RETURN NULL; END'
+CREATE TRIGGER weights AFTER UPDATE OF weight ON tree_nodes EXECUTE FUNCTION log_tree_call()
+MERGE INTO tree_nodes USING (VALUES (1), (3)) v (id) ON tree_nodes.id = v.id WHEN MATCHED AND v.id = 1 THEN DELETE WHEN MATCHED THEN UPDATE SET weight = 1
+DELETE FROM tree_calls RETURNING *
+CREATE TRIGGER updates AFTER UPDATE ON tree_nodes EXECUTE FUNCTION log_tree_call()
+CREATE TRIGGER deletes AFTER DELETE ON tree_nodes EXECUTE FUNCTION log_tree_call()
+CREATE TRIGGER before_updates BEFORE UPDATE ON tree_nodes EXECUTE FUNCTION log_tree_call()
+UPDATE tree_nodes SET id = 5, weight = 2 WHERE id = 3
+DELETE FROM tree_calls RETURNING *
+UPDATE tree_nodes SET id = 5, weight = 3 WHERE id = 5
+DELETE FROM tree_calls RETURNING *
+DELETE FROM tree_nodes WHERE id = 5
+DELETE FROM tree_calls RETURNING *

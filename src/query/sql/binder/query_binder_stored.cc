@@ -101,6 +101,16 @@ void defer_error(const SqlError& error, Query& query) {
   query.offset.bytes = error.code + error.what();
 }
 
+// The catalog has only the base types of the results of a function that returns the row of a table.
+void add_result_domains(ObjectResolver& objects, FunctionRecord& record) {
+  for (const ObjectName& dependency : record.dependencies) {
+    if (dependency.kind != ObjectKind::kTable || !returns_row_of(record, dependency)) continue;
+    const std::vector<DomainName> domains = objects.list_column_domains(dependency.name);
+    for (size_t index = 0; index < std::min(domains.size(), record.results.size()); ++index)
+      record.results[index].user_type = domains[index];
+  }
+}
+
 }  // namespace
 
 void QueryBinder::bind_stored_relation(const PgQuery__RangeVar& node, Source& source) {
@@ -195,11 +205,7 @@ Expression QueryBinder::bind_routine_parameter(size_t index, const Node* node) {
 
 DomainName QueryBinder::find_result_domain(const FunctionRecord& record, size_t index) {
   const FunctionParameter& result = record.results[index];
-  if (get_element_type(result.get_type().id) == TypeId::kEnum) return std::nullopt;
-  // The row of a table has only the base types of its columns.
-  const bool is_table_row =
-      !result.name.empty() && std::ranges::none_of(record.parameters, &FunctionParameter::is_output);
-  return is_table_row ? QualifiedName() : result.user_type;
+  return get_element_type(result.get_type().id) == TypeId::kEnum ? std::nullopt : result.user_type;
 }
 
 std::optional<WholeRow> QueryBinder::find_whole_row(std::string_view name) {
@@ -211,8 +217,11 @@ std::optional<WholeRow> QueryBinder::find_whole_row(std::string_view name) {
                 name);
   size_t index = record->first_index;
   WholeRow row{bind_routine_parameter(index++)};
-  for (const std::string& field_name : record->field_names)
-    row.fields.push_back({field_name, bind_routine_parameter(index++), false, QualifiedName()});
+  for (const std::string& field_name : record->field_names) {
+    row.fields.push_back(
+        {field_name, bind_routine_parameter(index), false, routine_bindings_->parameters[index].domain});
+    ++index;
+  }
   return row;
 }
 
@@ -232,6 +241,7 @@ void QueryBinder::convert_result(size_t index, Expression& result, const DomainN
   }
   if (routine_bindings_ == nullptr || index >= routine_bindings_->function_results.size()) return;
   const FunctionParameter& declared = routine_bindings_->function_results[index];
+  if (declared.is_table_column() && domain == declared.user_type) return;
   if (result.type.id == declared.get_type().id) result = check_domain(declared, std::move(result), domain);
 }
 
@@ -334,13 +344,15 @@ std::optional<Expression> QueryBinder::bind_stored_call(const PgQuery__FuncCall&
   for (std::vector<FunctionParameter>* parameters : {&record.parameters, &record.results}) {
     for (FunctionParameter& parameter : *parameters) use_parameter_type(parameter);
   }
+  add_result_domains(*coercer_.objects, record);
   std::vector<Expression> values;
   for (const FunctionParameter* input : record.list_inputs()) {
     const size_t position =
         std::ranges::find(match.input_indexes, values.size()) - match.input_indexes.begin();
-    Expression value = position < arguments.size()
-                           ? std::move(arguments[position])
-                           : bind_node(ParsedExpression(input->default_text).get_root());
+    Expression value =
+        position < arguments.size()
+            ? std::move(arguments[position])
+            : bind_node(ParsedExpression(spell_out_positions(record, input->default_text)).get_root());
     value = coercer_.coerce_expression(std::move(value), input->get_type(), CastContext::kAssignment);
     values.push_back(
         check_domain(*input, std::move(value), position < domains.size() ? domains[position] : std::nullopt));
@@ -378,11 +390,6 @@ bool QueryBinder::bind_stored_source(const PgQuery__RangeFunction& node, Source&
     domains.push_back(find_result_domain(record, domains.size()));
     names.push_back(result.name);
     types.push_back(result.get_type());
-  }
-  for (const ObjectName& dependency : record.dependencies) {
-    if (dependency.kind != ObjectKind::kTable || !returns_row_of(record, dependency)) continue;
-    const std::vector<DomainName> column_domains = coercer_.objects->list_column_domains(dependency.name);
-    std::copy_n(column_domains.begin(), std::min(column_domains.size(), domains.size()), domains.begin());
   }
   if (names.empty()) {
     names.emplace_back();

@@ -5,17 +5,11 @@
 
 #include "query/sql/access/access_catalog.h"
 #include "query/sql/access/access_list.h"
-#include "query/sql/catalog/previous_meaning.h"
 #include "query/sql/routine/function_statements.h"
 #include "query/sql/types/record_codec.h"
 
 namespace redoguard::sql {
 namespace {
-
-// The result keeps its meaning in a restored dump, whose functions get the mark.
-std::string format_function_body(const FunctionRecord& record) {
-  return record.uses_current_rules.value ? record.body : restore_integer_positions(record.body);
-}
 
 constexpr int64_t kSqlLanguageOid = 14;
 constexpr int64_t kPlpgsqlLanguageOid = 13'577;
@@ -77,7 +71,8 @@ std::string format_function_arguments(SystemExecution& execution, const Function
                                                                 : "OUT ");
     if (!parameter.name.empty()) text += format_identifier(parameter.name) + ' ';
     text += format_parameter_type(execution, parameter);
-    if (includes_defaults && !parameter.default_text.empty()) text += " DEFAULT " + parameter.default_text;
+    if (includes_defaults && !parameter.default_text.empty())
+      text += " DEFAULT " + spell_out_positions(record, parameter.default_text);
   }
   return absl::StrJoin(texts, ", ");
 }
@@ -134,7 +129,7 @@ std::string format_function_definition(SystemExecution& execution, const Overloa
     text += fmt::format(" SET search_path TO {}\n", fmt::join(list_function_schemas(record), ", "));
   std::string delimiter = "$function";
   while (record.body.find(delimiter) != std::string::npos) delimiter += 'x';
-  return fmt::format("{0}AS {1}${2}{1}$\n", text, delimiter, format_function_body(record));
+  return fmt::format("{0}AS {1}${2}{1}$\n", text, delimiter, spell_out_positions(record, record.body));
 }
 
 void describe_function_parameters(SystemRowWriter& writer, const FunctionRecord& record) {
@@ -188,7 +183,7 @@ void add_stored_functions(SystemRowWriter& writer) {
                                       : record.is_immutable.value ? "i"
                                                                   : "s"},
                       {"prorettype", result_oid},
-                      {"prosrc", format_function_body(record)}});
+                      {"prosrc", spell_out_positions(record, record.body)}});
       describe_function_parameters(writer, record);
       if (!record.search_path_prefix) continue;
       const std::array settings{"search_path=" + absl::StrJoin(list_function_schemas(record), ", ")};

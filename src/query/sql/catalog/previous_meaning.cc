@@ -23,16 +23,36 @@ size_t find_closing_parenthesis(std::span<const Token> tokens, size_t index) {
   return index;
 }
 
-// `tokens` are a separator and an argument.
-std::optional<int32_t> parse_quoted_position(std::span<const Token, 2> tokens) {
+struct QuotedPosition {
+  const char* literal_begin = nullptr;
+  int32_t value = 0;
+};
+
+// Removes the last argument and its separator from `tokens`, if it is an integer in a string literal.
+std::optional<QuotedPosition> take_quoted_position(std::span<const Token>& tokens) {
   constexpr auto kKeywords = std::to_array<std::string_view>({"from", "for", "similar", "escape"});
+  std::span<const Token> rest = tokens;
+  const auto remove_last = [&rest] { rest = rest.first(rest.size() - 1); };
+  size_t depth = 0;
+  for (; !rest.empty() && rest.back().is_symbol(')'); remove_last()) ++depth;
+  if (rest.size() < depth + 3) return std::nullopt;
+  const std::string_view text = rest.back().text;
+  QuotedPosition position{text.data()};
+  remove_last();
+  if (rest.back().is_word("e")) {
+    position.literal_begin = rest.back().text.data();
+    remove_last();
+  }
+  for (; depth > 0 && rest.back().is_symbol('('); remove_last()) --depth;
   const bool is_argument =
-      tokens[0].is_symbol(',') ||
-      std::ranges::any_of(kKeywords, [&](std::string_view word) { return tokens[0].is_word(word); });
-  int32_t position = 0;
-  if (!is_argument || tokens[1].kind != TokenKind::kString ||
-      !absl::SimpleAtoi(std::string(tokens[1].text.substr(1, tokens[1].text.size() - 2)), &position))
+      rest.back().is_symbol(',') ||
+      std::ranges::any_of(kKeywords, [&](std::string_view word) { return rest.back().is_word(word); });
+  const size_t quote_size = text.starts_with('$') ? text.find('$', 1) + 1 : text.starts_with('\'') ? 1 : 0;
+  if (depth > 0 || !is_argument || quote_size == 0 ||
+      !absl::SimpleAtoi(std::string(text.substr(quote_size, text.size() - 2 * quote_size)), &position.value))
     return std::nullopt;
+  remove_last();
+  tokens = rest;
   return position;
 }
 
@@ -107,13 +127,13 @@ std::string restore_integer_positions(std::string_view text) {
       continue;
     const size_t end_index = find_closing_parenthesis(tokens, index + 1);
     if (end_index == tokens.size() || end_index < index + 7) continue;
-    const std::span<const Token, 4> arguments = std::span(tokens).first(end_index).last<4>();
-    const std::optional<int32_t> first = parse_quoted_position(arguments.first<2>());
-    const std::optional<int32_t> second = parse_quoted_position(arguments.last<2>());
+    std::span<const Token> arguments = std::span(tokens).first(end_index).subspan(index + 2);
+    const std::optional<QuotedPosition> second = take_quoted_position(arguments);
+    const std::optional<QuotedPosition> first = second ? take_quoted_position(arguments) : std::nullopt;
     if (!first || !second) continue;
-    for (const auto& [token, position] : {std::pair(arguments[1], *first), std::pair(arguments[3], *second)})
-      replacer.replace_name(static_cast<int32_t>(token.text.data() - text.data()),
-                            fmt::format("({})", position));
+    for (const QuotedPosition& position : {*first, *second})
+      replacer.replace_name(static_cast<int32_t>(position.literal_begin - text.data()),
+                            fmt::format("({})", position.value));
   }
   return replacer.build_text();
 }

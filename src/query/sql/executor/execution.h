@@ -101,7 +101,10 @@ class Execution : public WorkMeter {
   }
   [[nodiscard]] Bytes& get_key_buffer() const { return frame != nullptr ? frame->key : buffers.key; }
   void record_row_lock(const Table& table, ByteSpan key, LockStrength strength) const {
-    if (context.lock_observer != nullptr) context.lock_observer->record_row_lock(table, key, strength);
+    if (context.lock_observer == nullptr) return;
+    if (caller != nullptr && body.returns_modified_rows)
+      return context.lock_observer->record_returned_row_lock(table, key, strength);
+    context.lock_observer->record_row_lock(table, key, strength);
   }
   void record_requested_lock(const Table& table, ByteSpan key, LockStrength strength) const {
     if (context.lock_observer != nullptr) context.lock_observer->record_requested_lock(table, key, strength);

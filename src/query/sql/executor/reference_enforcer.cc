@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "query/sql/catalog/catalog.h"
+#include "query/sql/executor/trigger_executor.h"
 #include "query/sql/types/text.h"
 #include "query/sql/types/value_codec.h"
 
@@ -175,6 +176,7 @@ void ReferenceEnforcer::apply_action(const Reference& reference, const KeyValues
     if (cascades) return fmt::format("${}", old_key.values.size() + position + 1);
     return action == ReferentialAction::kSetNull ? "NULL" : "DEFAULT";
   });
+  if (buffers_.triggers != nullptr) cancel_update_statement_triggers(*buffers_.triggers, reference.child);
   run_on_children(reference, fmt::format("UPDATE {} SET {}", table_name, fmt::join(assignments, ", ")),
                   old_key, cascades ? new_key : nullptr);
   // The default may be the removed key.

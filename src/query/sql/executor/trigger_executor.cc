@@ -185,6 +185,12 @@ uint64_t write_with_statement_triggers(Execution& execution, const WriteTarget& 
   return row_count;
 }
 
+void cancel_update_statement_triggers(TriggerQueue& queue, const Table& table) {
+  for (const Trigger& trigger : table.triggers) {
+    if (!trigger.is_before) queue.statement_calls.erase(make_statement_key({table, trigger, kUpdateEvent}));
+  }
+}
+
 uint64_t execute_truncation(Execution& execution, std::string_view text) {
   SchemaStatement statement(execution.buffers.store, text, execution.context);
   const std::shared_ptr<const ParseTree> tree = get_parse_tree(text);
@@ -231,7 +237,8 @@ void fire_queued_triggers(const Plan& plan, ExecutionBuffers& buffers, Execution
       if (call.event != kInsertEvent) call.old_row = values.data();
       if (call.event != kDeleteEvent)
         call.new_row = values.data() + values.size() - call.table.columns.size();
-    } else if (queue.statement_calls[make_statement_key(call)] != call_index) {
+    } else if (const auto last_call = queue.statement_calls.find(make_statement_key(call));
+               last_call == queue.statement_calls.end() || last_call->second != call_index) {
       return true;
     }
     fire_trigger(execution, *queued.planned, call, ignore_trigger_result);

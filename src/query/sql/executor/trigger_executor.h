@@ -34,6 +34,9 @@ void queue_after_row_triggers(Execution& execution, const WriteTarget& target, c
                               const Value* new_row, uint64_t earlier_event_count);
 uint64_t write_with_statement_triggers(Execution& execution, const WriteTarget& target,
                                        absl::FunctionRef<uint64_t()> write_rows);
+// Precedes an UPDATE of `table` by a referential action. As in PostgreSQL, its AFTER STATEMENT triggers
+// replace all queued ones, also those whose columns or condition it does not satisfy.
+void cancel_update_statement_triggers(TriggerQueue& queue, const Table& table);
 // `text` is a TRUNCATE.
 uint64_t execute_truncation(Execution& execution, std::string_view text);
 // Fires the triggers that are queued now, each after the events of `enforcer` that precede it. `plan` is that

@@ -31,6 +31,10 @@ class RowLockObserver {
   // For the rows that PostgreSQL would lock: those that the statement has written, and those that a locking
   // clause returns or skips by OFFSET.
   virtual void record_row_lock(const Table& table, ByteSpan key, LockStrength strength) = 0;
+  // For a row that a statement of a function or trigger updates or deletes with RETURNING.
+  virtual void record_returned_row_lock(const Table& table, ByteSpan key, LockStrength strength) {
+    record_row_lock(table, key, strength);
+  }
   // For a locking clause or an advisory lock.
   virtual void record_requested_lock(const Table& table, ByteSpan key, LockStrength strength) {
     record_row_lock(table, key, strength);

@@ -101,6 +101,7 @@ Plan plan_node(Planner& planner, const Node& node, std::string_view text) {
     if (!analyzes) planner.plan.kind = StatementKind::kSelect;
     planner.plan.returns_rows = true;
     planner.plan.columns = {{"QUERY PLAN", {TypeId::kText}}};
+    planner.body.result_domains = {std::nullopt};
   } else {
     plan_command(planner, node, text);
   }
@@ -303,6 +304,31 @@ TablePointer PlanCache::find_table(const std::string& name, const RunContext& ru
   tables_.store_entry(name, {}, shared_entry);
   add_current_cost(shared_entry->catalog_row.size() / WorkMeter::kOperandCost);
   return shared_entry->table;
+}
+
+bool PlanCache::may_fire_trigger_by_action(const Plan& plan, const RunContext& run) {
+  if (!plan.may_cascade) return false;
+  std::set<std::string> visited_names;
+  std::vector<TablePointer> parents;
+  for (const PlanTable& used : plan.body->tables) parents.push_back(used.table);
+  while (!parents.empty()) {
+    TablePointer parent = std::move(parents.back());
+    parents.pop_back();
+    // Foreign keys reference the parent of a partition.
+    if (parent->partition) parent = find_table(parent->partition->parent_table, run);
+    if (parent == nullptr || !visited_names.insert(parent->name).second) continue;
+    const auto has_action = [&parent](const ForeignKey& key) {
+      return key.parent_table == parent->name &&
+             std::max(key.update_action, key.delete_action) >= ReferentialAction::kCascade;
+    };
+    for (const std::string& name : parent->referencing_tables) {
+      TablePointer child = find_table(name, run);
+      if (child == nullptr || std::ranges::none_of(child->foreign_keys, has_action)) continue;
+      if (std::ranges::any_of(child->triggers, &Trigger::is_enabled)) return true;
+      parents.push_back(std::move(child));
+    }
+  }
+  return false;
 }
 
 DetachedPlanner::Outcome DetachedPlanner::plan_statement(std::string_view text,

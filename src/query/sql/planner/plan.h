@@ -46,6 +46,7 @@ struct Plan {
   CallEffect call_effect = CallEffect::kNone;
   // One of its functions or triggers has a locking clause, or writes and so may fire a trigger with one.
   bool may_lock_in_routine = false;
+  bool may_cascade = false;       // It can change a referenced key, and so fire the triggers of other tables.
   bool is_simple = true;          // It has no join, subquery or WITH, and so at most one table.
   TreeId tree;                    // Of the first table whose rows it accesses, if any.
   uint64_t definition_stamp = 0;  // With `tree` it determines that table and the named types and sequences.
@@ -93,6 +94,8 @@ class PlanCache {
   }
   // nullptr if no table has this catalog key.
   [[nodiscard]] std::shared_ptr<const Table> find_table(const std::string& name, const RunContext& run);
+  // Whether a referential action of `plan` can reach a table with an enabled trigger.
+  [[nodiscard]] bool may_fire_trigger_by_action(const Plan& plan, const RunContext& run);
 
  private:
   // A table depends only on its catalog row, so an incomplete run can cache it too.

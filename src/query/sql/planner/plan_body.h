@@ -105,6 +105,8 @@ struct PlanTable {
   // The statement reads it after changing it, and must then see the previous versions of the changed rows.
   bool retains_changed_rows = false;
   bool is_read = false;  // Other than as the target of a write.
+  bool opens_all_partitions =
+      false;  // It is partitioned, and one scan has no condition on its partition key.
   // Only if a function of the statement writes: how often it is scanned, or SIZE_MAX for a repeated scan.
   size_t scan_count = 0;
 };
@@ -159,7 +161,7 @@ struct PlanBody {
   std::shared_ptr<RoutineCache> routine_cache;  // If it can run a function, also through a trigger.
   std::string search_path_prefix;  // For `created_table`, and the triggers of referential actions.
   std::optional<CreatedTable> created_table;
-  std::vector<DomainName> result_domains;  // Only of a SELECT, one for each column.
+  std::vector<DomainName> result_domains;  // Of a SELECT or of RETURNING, one for each column.
   std::vector<EnumType> enum_types;        // Those that it may pass to a routine, or return to one.
   bool is_anonymous_block = false;
   bool has_stable_reader = false;  // It calls a function that is not volatile and may read a table.
@@ -168,7 +170,9 @@ struct PlanBody {
   size_t register_count = 0;
   size_t node_count = 0;
   bool has_range_scan = false;
-  bool tries_locks = false;  // It has SKIP LOCKED, NOWAIT or an advisory lock.
+  bool tries_locks = false;            // It has SKIP LOCKED, NOWAIT or an advisory lock.
+  bool returns_modified_rows = false;  // It has an UPDATE, a DELETE or a DO UPDATE with RETURNING.
+  bool computes_timestamptz = false;   // One of its expressions has a node of that type.
   ExplainMode explain_mode = ExplainMode::kNone;
   // Folded in order before the first row, into the slots that follow the parameters. One that is not
   // immutable is here only for the errors of its constants.

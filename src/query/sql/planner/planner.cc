@@ -35,6 +35,20 @@ void list_references(const Expression& expression, bool (*predicate)(const Expre
   for (const Expression& argument : expression.arguments) list_references(argument, predicate, indexes);
 }
 
+bool has_timestamptz_node(const Expression& expression) {
+  return get_element_type(expression.type.id) == TypeId::kTimestampTz ||
+         std::ranges::any_of(expression.arguments, has_timestamptz_node);
+}
+
+// `source` scans a partitioned table.
+bool has_partition_condition(const RowSource& source) {
+  const RegisterSet registers = source.filter ? list_registers(*source.filter) : RegisterSet();
+  return !source.key_values.empty() ||
+         std::ranges::any_of(source.table->partition_key->columns, [&](size_t index) {
+           return std::ranges::count(registers, source.first_register + index) > 0;
+         });
+}
+
 bool is_slot(const Expression& expression) { return expression.kind == kSlot; }
 
 // Whether the operator can be part of a plan with Plan::is_simple.
@@ -122,6 +136,7 @@ std::vector<Expression> Planner::set_result_columns(std::vector<NamedExpression>
   for (NamedExpression& target : targets) {
     binder.convert_result(expressions.size(), target.expression, target.domain);
     plan.columns.push_back({std::move(target.name), target.expression.type});
+    body.result_domains.push_back(std::move(target.domain));
     expressions.push_back(std::move(target.expression));
   }
   return expressions;
@@ -142,6 +157,7 @@ void Planner::hoist_invariants(Expression& expression) {
   add_current_cost(size / WorkMeter::kOperandCost);
   plan.memory_size += 2 * size;
   sequence_uses.add_expression(expression);
+  body.computes_timestamptz = body.computes_timestamptz || has_timestamptz_node(expression);
   number_random_calls(expression, plan.random_call_count);
   if (plan.random_call_count == 0 && reads_statement_time(expression)) plan.random_call_count = 1;
   hoist_subexpressions(*this, expression, is_literal_conversion);
@@ -195,7 +211,10 @@ PlanNode Planner::make_node(PlanNode::Operation operation, PlanNode input) {
 
 void Planner::record_scan(const RowSource& source) {
   body.has_range_scan |= !source.has_unique_keys;
-  if (source.table->partition_key) plan.is_simple = false;
+  if (source.table->partition_key) {
+    plan.is_simple = false;
+    body.tables[source.table_index].opens_all_partitions |= !has_partition_condition(source);
+  }
   plan.key_tree_stamp =
       source.index != nullptr && !source.table->partition_key ? source.index->tree.stamp : 0;
 }
@@ -245,7 +264,7 @@ void Planner::finish_planning() {
     plan.calls_stored_function = plan.reads_table = true;
     plan.may_lock_in_routine = binder.has_trigger_with_effect || binder.call_effect != CallEffect::kNone;
   }
-  if (plan.calls_stored_function || may_cascade) {
+  if (plan.calls_stored_function || plan.may_cascade) {
     body.routine_cache = std::make_shared<RoutineCache>();
     body.search_path_prefix = binder.search_path_prefix;
     plan.random_call_count = std::max<uint32_t>(plan.random_call_count, 1);

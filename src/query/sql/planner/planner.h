@@ -72,7 +72,6 @@ struct Planner final : BindingHost {
   uint64_t statement_hash = 0;  // Of the text.
   bool is_repeated = false;     // The operators that are being planned can run several times per statement.
   bool fires_triggers = false;
-  bool may_cascade = false;  // It can change a referenced key, and so fire the triggers of other tables.
 
  private:
   // Requires no privilege.

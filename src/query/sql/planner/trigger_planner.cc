@@ -26,6 +26,7 @@ bool assigns_any_column(const Table& table, const RowUpdate& update, std::span<c
 void plan_target_triggers(Planner& planner, WriteTarget& target, uint8_t events,
                           std::span<RowUpdate* const> updates) {
   const Table& table = *target.table;
+  planner.body.returns_modified_rows |= target.returns_rows && events != kInsertEvent;
   bool may_change_any_column = false;
   for (const Trigger& trigger : table.triggers) {
     const auto assigns_listed_column = [&](const RowUpdate* update) {
@@ -46,7 +47,7 @@ void plan_target_triggers(Planner& planner, WriteTarget& target, uint8_t events,
     if (may_change_any_column) *update = plan_row_update(table, std::move(update->assignments), true);
     may_change_key |= update->affects_references;
   }
-  planner.may_cascade |= may_change_key && !table.referenced_columns.empty();
+  planner.plan.may_cascade |= may_change_key && !table.referenced_columns.empty();
 }
 
 void plan_merge_triggers(Planner& planner, ModifyPlan& merge) {

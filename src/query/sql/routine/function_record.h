@@ -13,6 +13,8 @@ namespace redoguard::sql {
 // The fields of these two are part of the catalog format.
 struct FunctionParameter {
   [[nodiscard]] Type get_type() const { return {get_column_type_by_oid(type_oid), type_modifier}; }
+  // For a result: whether it belongs to the row of a table. Only a plan has the domain of such a result.
+  [[nodiscard]] bool is_table_column() const { return !name.empty() && !is_output; }
 
   std::string name;
   uint32_t type_oid = 0;

@@ -244,7 +244,9 @@ void create_function(SchemaStatement& statement, const PgQuery__CreateFunctionSt
         return checked.find_renumbered_parameter().has_value();
       },
       record, name.name);
-  record.uses_current_rules.value = needs_current_rules_mark(record.body);
+  record.uses_current_rules.value =
+      needs_current_rules_mark(record.body) ||
+      std::ranges::any_of(record.parameters, needs_current_rules_mark, &FunctionParameter::default_text);
   std::vector<FunctionRecord> overloads =
       object.definition.empty() ? std::vector<FunctionRecord>() : decode_overloads(object);
   RoleId owner_id = read_creator_id(statement.store);
@@ -318,6 +320,10 @@ std::vector<ObjectName> remove_overloads(SchemaStatement& statement, const std::
     store_overloads(statement.store, *object, overloads);
   }
   return emptied_names;
+}
+
+std::string spell_out_positions(const FunctionRecord& record, const std::string& text) {
+  return record.uses_current_rules.value ? text : restore_integer_positions(text);
 }
 
 bool returns_row_of(const FunctionRecord& record, const ObjectName& table) {

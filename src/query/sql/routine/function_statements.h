@@ -36,6 +36,9 @@ std::optional<Securable> resolve_function(SchemaStatement& statement, const PgQu
 // Removes each of `functions` whose name keeps another overload. Returns the other names, for drop_objects.
 [[nodiscard]] std::vector<ObjectName> remove_overloads(SchemaStatement& statement,
                                                        const std::set<Securable>& functions);
+// `text` is the body of `record` or one of its defaults. The result has its meaning under the current rules
+// of substring.
+[[nodiscard]] std::string spell_out_positions(const FunctionRecord& record, const std::string& text);
 [[nodiscard]] bool returns_row_of(const FunctionRecord& record, const ObjectName& table);
 // Gives the new columns of `table` to the functions that return its rows.
 void extend_row_functions(TreeStore& store, const TableDefinition& table);

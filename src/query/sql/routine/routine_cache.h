@@ -16,7 +16,8 @@ class RoutineCache {
   // Beyond it, the caches that were used least recently lose their plans.
   static constexpr size_t kMaxTotalSize = 128 * kMebibyte;
 
-  using Key = std::pair<uint64_t, size_t>;  // StoredFunction::id and RoutineSql::index.
+  // StoredFunction::id plus a hash of the domains of the parameters, and RoutineSql::index.
+  using Key = std::pair<uint64_t, size_t>;
 
   struct Entry {
     PlanPointer plan;

@@ -44,6 +44,22 @@ bool is_inside_trigger(const Execution& execution) {
   return execution.is_firing_trigger || (execution.caller != nullptr && is_inside_trigger(*execution.caller));
 }
 
+// Stands for any domain; see merge_domains.
+std::shared_ptr<const DomainName> get_unknown_domain() {
+  static const DomainName& domain = *new DomainName(QualifiedName());
+  return {std::shared_ptr<const void>(), &domain};
+}
+
+uint64_t hash_domains(std::span<const DomainName* const> domains) {
+  uint64_t hash = 0;
+  for (const DomainName* domain : domains) {
+    hash *= 31;
+    if (domain != nullptr)
+      hash += (*domain)->name.empty() ? 1 : std::hash<std::string>()((*domain)->get_key());
+  }
+  return hash;
+}
+
 void copy_into_field(Value value, RoutineField& field) {
   if (value.get_size() == 0) {
     field.storage = nullptr;
@@ -222,8 +238,8 @@ RoutineFrame::RoutineFrame(Execution& caller, const StoredFunction& function,
   result.fields.reserve(function.record.results.size());
   for (const FunctionParameter& column : function.record.results) {
     result.fields.push_back({column.name, column.get_type()});
-    // See check_returned_value for a single value.
-    if (column.user_type && function.record.returns_set)
+    // See check_returned_value for a single value, and for the row of a table.
+    if (column.user_type && function.record.returns_set && !column.is_table_column())
       add_domain(routine_.get_variable_index(Routine::kResult), result.fields.size() - 1, *column.user_type);
   }
 }
@@ -304,23 +320,26 @@ PreparedSql RoutineFrame::prepare_sql(const RoutineSql& sql, std::span<const Typ
   PreparedSql prepared;
   prepared.parameters.reserve(sql.references.size());
   TypeList types;
+  DomainList domains;
   bool has_whole_record = false;
   for (const VariableReference& reference : sql.references) {
     const RoutineField* field = find_field(reference);
     has_whole_record |= field == nullptr;
     types.push_back(field != nullptr ? field->type : Type{TypeId::kUnknown});
     prepared.parameters.push_back(field != nullptr ? field->value : Value());
+    domains.push_back(field != nullptr ? field->domain.get() : nullptr);
   }
   std::vector<RoutineBindings::Record> records;
-  if (has_whole_record) records = append_whole_records(sql, prepared, types);
+  if (has_whole_record) records = append_whole_records(sql, prepared, types, domains);
   types.insert(types.end(), result_types.begin(), result_types.end());
-  prepared.plan = get_plan(sql, types, prepared.parameters.size(), std::move(records), is_result);
+  prepared.plan = get_plan(sql, types, prepared.parameters.size(), std::move(records), is_result, domains);
   return prepared;
 }
 
 std::vector<RoutineBindings::Record> RoutineFrame::append_whole_records(const RoutineSql& sql,
                                                                         PreparedSql& prepared,
-                                                                        TypeList& types) {
+                                                                        TypeList& types,
+                                                                        DomainList& domains) {
   std::vector<RoutineBindings::Record> records;
   for (const VariableReference& reference : sql.references) {
     const RoutineValue& variable = variables[reference.variable_index];
@@ -333,30 +352,39 @@ std::vector<RoutineBindings::Record> RoutineFrame::append_whole_records(const Ro
     record.first_index = types.size();
     types.push_back(kBooleanType);
     prepared.parameters.push_back(Value::make_boolean(variable.has_row));
+    domains.push_back(nullptr);
     for (const RoutineField& field : variable.fields) {
       record.field_names.push_back(field.name);
       types.push_back(field.type);
       prepared.parameters.push_back(field.value);
+      domains.push_back(field.domain.get());
     }
   }
   return records;
 }
 
 PlanPointer RoutineFrame::get_plan(const RoutineSql& sql, std::span<const Type> types, size_t parameter_count,
-                                   std::vector<RoutineBindings::Record> records, bool is_result) {
-  if (PlanPointer plan = cache_.find_plan({function_.id, sql.index}, types, records);
-      plan != nullptr && is_plan_valid(*plan, *run))
+                                   std::vector<RoutineBindings::Record> records, bool is_result,
+                                   const DomainList& domains) {
+  const RoutineCache::Key key{function_.id + hash_domains(domains), sql.index};
+  if (PlanPointer plan = cache_.find_plan(key, types, records); plan != nullptr && is_plan_valid(*plan, *run))
     return plan;
   const std::span result_types = types.subspan(parameter_count);
   RoutineBindings bindings{.records = records, .result_types = {result_types.begin(), result_types.end()}};
   for (size_t index = 0; index < parameter_count; ++index) {
     const bool is_named = index < sql.references.size();
-    bindings.parameters.push_back({is_named ? sql.references[index].written_name : "", types[index],
-                                   is_named ? find_variable_domain(sql.references[index]) : QualifiedName()});
+    RoutineBindings::Parameter& parameter = bindings.parameters.emplace_back();
+    parameter.type = types[index];
+    if (is_named) {
+      parameter.name = sql.references[index].written_name;
+      parameter.domain = find_variable_domain(sql.references[index]);
+    } else if (index < domains.size()) {
+      parameter.domain = domains[index] != nullptr ? *domains[index] : std::nullopt;
+    }
   }
   PlanPointer plan = make_plan(sql.text, std::move(bindings), is_result);
   if (!run->control.is_incomplete())
-    cache_.store_plan({function_.id, sql.index}, {plan, {types.begin(), types.end()}, std::move(records)});
+    cache_.store_plan(key, {plan, {types.begin(), types.end()}, std::move(records)});
   return plan;
 }
 
@@ -440,10 +468,13 @@ uint64_t RoutineFrame::run_sql(const PreparedSql& prepared, RowVisitor visit_row
 
 RoutineFrame::Row RoutineFrame::make_row(const Plan& plan, std::span<const Value> values, bool has_names) {
   Row row(plan.columns.size());
+  const std::vector<DomainName>& domains = plan.body->result_domains;
   size_t size = 0;
   add_current_cost(row.size() * WorkMeter::kOperandCost);
   for (size_t index = 0; index < row.size(); ++index) {
     if (has_names) row[index].name = plan.columns[index].name;
+    if (has_names && index < domains.size() && domains[index])
+      row[index].domain = {plan.body, &domains[index]};
     row[index].type = plan.columns[index].type;
     if (index >= values.size()) continue;
     check_work_memory(size += values[index].get_size(), "a row of a function");
@@ -523,6 +554,8 @@ void RoutineFrame::assign_row(std::span<const VariableReference> targets, Row ro
       const std::span values = std::span(row).subspan(position, fields.size());
       position += fields.size();
       if (declaration.is_not_null || !domain_checks_.empty()) check_assignment(target, fields, values);
+      if (!variable.has_fixed_types && fields[0].domain != nullptr)
+        check_value(**fields[0].domain, {.type = fields[0].type, .value = values[0].value});
       for (size_t index = 0; index < fields.size(); ++index) {
         fields[index].value = values[index].value;
         fields[index].storage = std::move(values[index].storage);
@@ -560,8 +593,8 @@ void RoutineFrame::set_trigger_variables(const TriggerCall& call) {
     caller_.add_cost(table.columns.size() * WorkMeter::kOperandCost);
     // The statements of the function have other loaders, and may free the referenced bytes.
     for (const Column& column : table.columns)
-      record.fields.push_back(
-          {column.name, column.type, row != nullptr ? load_value_bytes(*row++) : Value()});
+      record.fields.push_back({column.name, column.type, row != nullptr ? load_value_bytes(*row++) : Value(),
+                               nullptr, column.domain ? get_unknown_domain() : nullptr});
     return record;
   };
   get_variable(Routine::kResult) = make_record(nullptr);

@@ -13,7 +13,8 @@ struct RoutineField {
   std::string name;
   Type type;
   Value value;
-  std::shared_ptr<const Bytes> storage;  // Of `value`, unless that is an argument of the call.
+  std::shared_ptr<const Bytes> storage;      // Of `value`, unless that is an argument of the call.
+  std::shared_ptr<const DomainName> domain;  // Only in a record. nullptr if the field has none.
 };
 
 // A scalar has one field without a name.
@@ -71,9 +72,8 @@ class RoutineFrame {
   void assign_row(std::span<const VariableReference> targets, Row row);
   // For a variable that has just received the types of `plan`.
   void declare_domains(const RoutineStep& declaration, const Plan& plan);
-  // Applies the domain of a function with one result to the value of RETURN, where no handler can catch its
-  // error.
-  void check_returned_value();
+  // Applies the domain of the function's result with `index` to the value of RETURN or RETURN NEXT.
+  void check_returned_value(size_t index);
   // The rows of `call` must outlive the frame.
   void set_trigger_variables(const TriggerCall& call);
   void set_variable(size_t index, TypeId type, Value value);
@@ -94,6 +94,9 @@ class RoutineFrame {
   ExecutionContext context;
 
  private:
+  // For each parameter of a statement, RoutineField::domain.
+  using DomainList = absl::InlinedVector<const DomainName*, 16>;
+
   // A running call of run_atomically.
   struct AtomicBlock {
     AtomicBlock* outer_block;
@@ -119,6 +122,8 @@ class RoutineFrame {
   [[nodiscard]] const DomainCheck* find_domain_check(size_t variable_index, const RoutineField& field) const;
   // Throws unless `field` may become `value`, which a variable of a type such as regclass also resolves.
   void check_domain(size_t variable_index, const RoutineField& field, RoutineField& value);
+  // Throws unless `field` has a value of `domain`.
+  void check_value(const QualifiedName& domain, const RoutineField& field);
   // nullptr for a whole record, or for a field that it lacks.
   [[nodiscard]] RoutineField* find_field(const VariableReference& reference);
   [[nodiscard]] RoutineField& get_field(const VariableReference& reference);
@@ -129,11 +134,12 @@ class RoutineFrame {
   // Adds the parameters of the records that `sql` uses as a whole.
   [[nodiscard]] std::vector<RoutineBindings::Record> append_whole_records(const RoutineSql& sql,
                                                                           PreparedSql& prepared,
-                                                                          TypeList& types);
+                                                                          TypeList& types,
+                                                                          DomainList& domains);
   // Plans `sql` unless the cache has its plan. `types` and `records` are those of RoutineCache::Entry.
   [[nodiscard]] PlanPointer get_plan(const RoutineSql& sql, std::span<const Type> types,
                                      size_t parameter_count, std::vector<RoutineBindings::Record> records,
-                                     bool is_result = false);
+                                     bool is_result = false, const DomainList& domains = {});
   [[nodiscard]] DomainName find_variable_domain(const VariableReference& reference);
   [[nodiscard]] Row fetch_only_row(const PreparedSql& prepared);
   void check_permission(const Plan& plan) const;

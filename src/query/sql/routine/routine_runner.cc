@@ -6,6 +6,7 @@
 #include <cstring>
 #include <tuple>
 
+#include "query/sql/binder/binder.h"
 #include "query/sql/executor/query_state.h"
 #include "query/sql/routine/hidden_argument.h"
 #include "query/sql/routine/routine_frame.h"
@@ -80,7 +81,6 @@ class RoutineRunner {
     if (!has_returned && needs_return)
       throw_error(sqlstate::kFunctionWithoutReturn, "control reached end of function {} without RETURN",
                   function_.name);
-    if (must_check_result_) frame_.check_returned_value();
     if (!record.is_trigger || frame_.get_variable(Routine::kResult).has_row) write_result_row();
   }
 
@@ -90,6 +90,7 @@ class RoutineRunner {
   }
 
   void write_result_row() {
+    for (const size_t index : unchecked_results_) frame_.check_returned_value(index);
     std::vector<Value> values;
     for (size_t index = 0; index < routine_.parameter_count; ++index) {
       if (function_.record.parameters[index].is_output)
@@ -236,16 +237,34 @@ class RoutineRunner {
     RoutineFrame::Row row = frame_.evaluate_sql(*step.sql, frame_.list_target_types(target));
     if (row.size() != 1) throw_error(sqlstate::kSyntaxError, "an expression has {} columns", row.size());
     const FunctionRecord& record = function_.record;
-    if (!record.returns_set && record.results.size() == 1 && record.results[0].user_type &&
-        target[0].variable_index == routine_.get_variable_index(Routine::kResult)) {
+    const bool is_result = target[0].variable_index == routine_.get_variable_index(Routine::kResult);
+    if (is_result) unchecked_results_.clear();
+    if (is_result && !record.returns_set && record.results.size() == 1 && record.results[0].user_type &&
+        !record.results[0].is_table_column()) {
       // A value that already has the domain can be NULL after an outer join.
       const PlanPointer plan = frame_.prepare_sql(*step.sql, frame_.list_target_types(target)).plan;
-      must_check_result_ = plan->body->result_domains != std::vector{record.results[0].user_type};
+      if (plan->body->result_domains != std::vector{record.results[0].user_type}) unchecked_results_ = {0};
     }
     const bool is_record = !is_scalar(target[0]);
     if (is_record && !row[0].value.is_null()) throw_unsupported("assigning an expression to a record");
     frame_.assign_row(target, std::move(row));
     if (is_record) frame_.variables[target[0].variable_index].has_row = false;
+  }
+
+  // If the function returns the row of a table: the indexes of the fields of `row` that lack the domain of
+  // their column.
+  [[nodiscard]] std::vector<size_t> list_unchecked_columns(const RoutineFrame::Row& row) const {
+    const std::vector<FunctionParameter>& results = function_.record.results;
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < std::min(row.size(), results.size()); ++index) {
+      const FunctionParameter& column = results[index];
+      if (!column.user_type || !column.is_table_column()) continue;
+      const DomainName domain = row[index].domain != nullptr ? *row[index].domain : std::nullopt;
+      if (domain != column.user_type &&
+          !(row[index].value.is_null() && merge_domains(domain, column.user_type)))
+        indexes.push_back(index);
+    }
+    return indexes;
   }
 
   void copy_record(const RoutineStep& step) {
@@ -272,6 +291,7 @@ class RoutineRunner {
       throw_error(sqlstate::kDatatypeMismatch, "the record \"{}\" does not have the types of its target",
                   source->written_name);
     if (!is_result && has_row && is_scalar(target[0])) throw_unsupported("assigning a record to a scalar");
+    if (is_result) unchecked_results_ = has_row ? list_unchecked_columns(row) : std::vector<size_t>();
     frame_.assign_row(target, frame_.convert_row(*step.sql, std::move(row), types));
     if (target[0].field.empty()) frame_.variables[target[0].variable_index].has_row = has_row;
   }
@@ -545,7 +565,7 @@ class RoutineRunner {
   RoutineFrame frame_;
   ResultWriter write_row_;
   bool has_written_row_ = false;
-  bool must_check_result_ = false;  // Against its domain.
+  std::vector<size_t> unchecked_results_;  // The indexes of those that may violate their domains.
   const SqlError* handled_error_ = nullptr;
 };
 

@@ -7,6 +7,14 @@
 #include "query/sql/types/text.h"
 
 namespace redoguard::sql {
+namespace {
+
+std::string format_domain_cast(const QualifiedName& domain) {
+  return fmt::format("SELECT $1::{}.{}", quote_identifier(domain.schema, true),
+                     quote_identifier(domain.name, true));
+}
+
+}  // namespace
 
 void RoutineFrame::add_domain_check(size_t variable_index, size_t field_index, std::string statement,
                                     QualifiedName domain) {
@@ -18,10 +26,7 @@ void RoutineFrame::add_domain_check(size_t variable_index, size_t field_index, s
 
 void RoutineFrame::add_domain(size_t variable_index, size_t field_index, const QualifiedName& type_name) {
   if (get_element_type(variables[variable_index].fields[field_index].type.id) == TypeId::kEnum) return;
-  add_domain_check(variable_index, field_index,
-                   fmt::format("SELECT $1::{}.{}", quote_identifier(type_name.schema, true),
-                               quote_identifier(type_name.name, true)),
-                   type_name);
+  add_domain_check(variable_index, field_index, format_domain_cast(type_name), type_name);
 }
 
 void RoutineFrame::add_column_domains(size_t variable_index, const Plan& plan) {
@@ -71,18 +76,24 @@ const RoutineFrame::DomainCheck* RoutineFrame::find_domain_check(size_t variable
   return found == domain_checks_.end() ? nullptr : &*found;
 }
 
-void RoutineFrame::check_returned_value() {
-  const size_t variable_index = routine_.get_variable_index(Routine::kResult);
-  RoutineField& field = variables[variable_index].fields[0];
-  add_domain(variable_index, 0, *function_.record.results[0].user_type);
-  check_domain(variable_index, field, field);
+void RoutineFrame::check_value(const QualifiedName& domain, const RoutineField& field) {
+  if (domain.schema.empty() || get_element_type(field.type.id) == TypeId::kEnum) return;
+  RoutineSql cast{format_domain_cast(domain)};
+  // Each assignment to a record can give its fields other domains, so the text identifies the plan.
+  cast.index = std::hash<std::string>()(cast.text);
+  run_sql({get_plan(cast, {&field.type, 1}, 1, {}), {field.value}},
+          [](std::span<const Value> /*values*/) { return true; });
+}
+
+void RoutineFrame::check_returned_value(size_t index) {
+  check_value(*function_.record.results[index].user_type, get_variable(Routine::kResult).fields[index]);
 }
 
 DomainName RoutineFrame::find_variable_domain(const VariableReference& reference) {
   const RoutineField* field = find_field(reference);
   if (field == nullptr) return QualifiedName();
   if (const DomainCheck* check = find_domain_check(reference.variable_index, *field)) return check->domain;
-  return reference.field.empty() ? std::nullopt : DomainName(QualifiedName());
+  return field->domain != nullptr ? *field->domain : std::nullopt;
 }
 
 void RoutineFrame::check_domain(size_t variable_index, const RoutineField& field, RoutineField& value) {
