@@ -28,13 +28,13 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | etcd | Seen: a refused `failover --storage-off` resets the promotion age, so a restarted standby is not confirmed as the grantor. With the clock margin, a long storage outage soon after a promotion is never confirmed either |
 | Shipping | Seed 123 of `SingleStreamCatchesUpFasterThanOneWindowPerRoundTrip` fails, for an unknown cause |
 | Memory | The arena of a prepared `DELETE`, and the computed values of all running statements of an instance, count against no limit |
-| SQL | Seen: `TRUNCATE` succeeds under a cursor on the partition's parent. `substring(s, E'2', '3')` of 0.7.0 changes its result. `UPDATE ... RETURNING INTO` in a trigger takes no lock |
 
 ## Closed leads
 
 | Lead | Verdict |
 |---|---|
 | Exports and `redo dump` omit changes of schemas, sequences, types and privileges | [Reproduced and fixed](bugs/export-omits-catalog-objects.md) |
+| `TRUNCATE` under a cursor on the partition's parent; `substring(s, E'2', '3')` of 0.7.0; `UPDATE ... RETURNING INTO` in a trigger takes no lock | [Reproduced and fixed](bugs/row-domains-trigger-locks-and-held-cursors.md), the first only without a condition on the partition key |
 | Outcome recovery takes no hold | True, but no wrong answer, by reading: storage refuses a read of recycled redo, and the scan then reports 08007. It refuses a transaction only after it has read the whole range. The simulator runs with `min_retained_redo_size = 0` |
 | `base_repair` does not use `CheckpointReader` | True, and no fault found by reading: it reads no checkpoint, checks each page's checksum and SCN, and then that its source is unchanged |
 | Ledgers that read one parent table commit on one instance. Two copies of one disk get the same share of a sequence | Both are [documented limits](../docs/schema.md) |

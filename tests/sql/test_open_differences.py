@@ -44,6 +44,36 @@ CASES = {
         "CREATE TABLE payments (id int)",
         "DO $$ DECLARE target regclass := 'payments'; BEGIN PERFORM target::oid; END $$",
     ],
+    "a deferred MATCH FULL key refuses a partly NULL key at once": [
+        "CREATE TABLE parent (a int, b int, PRIMARY KEY (a, b))",
+        "CREATE TABLE child "
+        "(a int, b int, FOREIGN KEY (a, b) REFERENCES parent MATCH FULL INITIALLY DEFERRED)",
+        "INSERT INTO child VALUES (1, NULL)",
+    ],
+    "SET CONSTRAINTS applies to a later key with the same name": [
+        "CREATE TABLE parent (id int PRIMARY KEY)",
+        "CREATE TABLE child (id int CONSTRAINT child_key REFERENCES parent INITIALLY DEFERRED)",
+        "SET CONSTRAINTS child_key IMMEDIATE",
+        "DO $$ BEGIN ALTER TABLE child DROP CONSTRAINT child_key; END $$",
+        "ALTER TABLE child ADD CONSTRAINT child_key FOREIGN KEY (id) REFERENCES parent INITIALLY DEFERRED",
+        "INSERT INTO child VALUES (1)",
+    ],
+    "an enum takes only 19 labels at one position": [
+        "CREATE TYPE state AS ENUM ('first', 'last')",
+        "DO $$ BEGIN FOR label IN 1..20 LOOP "
+        "EXECUTE format('ALTER TYPE state ADD VALUE %L AFTER %L', label, 'first'); END LOOP; END $$",
+    ],
+    "a string literal does not prefer the overload for timestamptz": [
+        "CREATE FUNCTION get_kind(timestamptz) RETURNS int LANGUAGE sql AS 'SELECT 1'",
+        "CREATE FUNCTION get_kind(timestamp) RETURNS int LANGUAGE sql AS 'SELECT 2'",
+        "SELECT get_kind('2025-01-01')",
+    ],
+    "TRUNCATE accepts a partition under a cursor with a condition on the partition key": [
+        "CREATE TABLE events (id int) PARTITION BY RANGE (id)",
+        "CREATE TABLE all_events PARTITION OF events DEFAULT",
+        "DECLARE pending CURSOR FOR SELECT id FROM events WHERE id > 0",
+        "TRUNCATE all_events",
+    ],
     "ORDER BY with LIMIT evaluates a view for a later row": [
         "CREATE TABLE rates (id int PRIMARY KEY)",
         "INSERT INTO rates VALUES (1), (2), (3)",
