@@ -81,3 +81,13 @@ def test_outdated_primary_waits_for_its_successor(start_cluster):
     assert cluster.get_status()["primary"] != "a"
     for site in "bca":
         assert wait_for_rows(cluster, site, "SELECT id FROM payments") == [row]
+
+
+def test_outdated_primary_skips_the_values_of_an_unreachable_successor(start_cluster):
+    cluster = start_cluster_with_payments(start_cluster)
+    lost_row = resume_outdated_primary(cluster)
+    for site in "bc":
+        cluster.run_dev("destroy", site)
+    options = ("--accept-data-loss", "--sites-off", "b,c", "--protection", "maximum-performance")
+    cluster.run_command("failover", "--to", "a", *options)
+    assert insert_payment(cluster, "a") > lost_row
