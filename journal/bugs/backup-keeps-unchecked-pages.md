@@ -17,4 +17,8 @@ The later repairs remain necessary if no checked site is reachable during the co
 
 **What no fix can cover.** If no checked site is reachable, nothing that the command can read differs from a site that never received the commit: the page is valid, its recorded SCN is gone, and its redo precedes the checkpoint.
 
+**Third fix.** A single run still exited with 0 if its only source was a synchronous standby with unchecked pages, although a restore lacked an acknowledged commit. It now keeps its copy and exits with 1, as for any other commit that it cannot confirm,
+unless a reachable site has checked pages or the primary has the same ones. `test_backup_of_only_an_unchecked_standby_reports_no_success` got exit status 0 without it.
+The cost: if all sites descend from one discard, a single run also exits with 1 while the primary is unreachable. Refusing the restore was rejected, because that backup may be the last copy.
+
 **Test.** `test_following_replaces_unchecked_pages_after_the_seed_of_their_site`.

@@ -140,6 +140,27 @@ def test_base_backup_has_no_outdated_page_of_an_unchecked_source(start_cluster):
     assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn) == [(2,)]
 
 
+def test_backup_of_only_an_unchecked_standby_reports_no_success(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    backup = Backup(cluster)
+    lose_inserted_row(cluster, "b")
+    wait_for_writable_primary(cluster, "a")
+    create_marker_table(cluster, "other_notes")
+    wait_for_checkpoints(cluster, "a", "b")
+    for site in "ac":
+        cluster.run_dev("kill", f"{site}.storage")
+    result = backup.run_command(check=False)
+    assert result.returncode == 1
+    assert "accepted with discard-page-scns" in result.stderr
+    for site in "ac":
+        cluster.run_dev("start", f"{site}.storage")
+    wait_for_writable_primary(cluster, "a")
+    backup.run_command()
+    cluster.run_dev("down")
+    scn = backup.get_listing()["series"][-1]["last_scn"]
+    assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn) == [(2,)]
+
+
 class OutdatedPageFound(Exception):
     pass
 

@@ -480,6 +480,7 @@ class Archiver {
 
   // The redo shows an outdated page only at its next change, which may never come.
   void compare_unchecked_pages() {
+    are_unchecked_pages_confirmed_ = can_confirm_unchecked_pages(state_, unchecked_pages_id_);
     const std::optional<std::string> mismatch = replace_outdated_pages(cluster_, state_, directory_);
     if (!mismatch) return;
     directory_.discard_changes();
@@ -712,6 +713,15 @@ class Archiver {
                                               : "has confirmed that the newest ones are protected",
                         describe_coverage(catalog_));
     }
+    if (unchecked_pages_id_ != 0 &&
+        !are_unchecked_pages_confirmed_.value_or(can_confirm_unchecked_pages(state_, unchecked_pages_id_))) {
+      throw BackupError(
+          ErrorCode::kUnavailable,
+          "acknowledged commits may be missing, because the pages were accepted with "
+          "discard-page-scns and no reachable site has confirmed them; repeat the command when the "
+          "primary can be its source; {}",
+          describe_coverage(catalog_));
+    }
     return fmt::format("{}, in {} MiB", describe_coverage(catalog_),
                        get_referenced_size(catalog_) / kMebibyte);
   }
@@ -728,6 +738,7 @@ class Archiver {
   PageScnChecker page_checker_;
   ClockComparer clock_comparer_;
   uint64_t unchecked_pages_id_;  // As in the catalog, which does not store it before cluster version 7.
+  std::optional<bool> are_unchecked_pages_confirmed_;  // Empty until this command has copied such pages.
   std::optional<Expirer> expirer_;
   std::string unrepaired_mismatch_;  // Unless it is empty, the next base backup shares nothing.
   std::optional<BaseCopier> base_copier_;

@@ -54,6 +54,16 @@ bool replaces_unchecked_pages(const ClusterState& state, const StorageStatus& so
          (primary != nullptr && primary->storage.unchecked_pages_id == source.unchecked_pages_id);
 }
 
+bool can_confirm_unchecked_pages(const ClusterState& state, uint64_t pages_id) {
+  return std::ranges::any_of(state.statuses, [&](const auto& entry) {
+    const auto& [site, status] = entry;
+    const uint64_t site_pages_id = status.storage.unchecked_pages_id;
+    return is_possible_source(status, *state.record) &&
+           (site_pages_id == 0 ||
+            (site_pages_id == pages_id && site == state.record->configuration.primary_site));
+  });
+}
+
 WallTime get_newest_redo_time(const ClusterState& state) {
   std::pair<Scn, WallTime> newest;
   for (const auto& [site, status] : state.statuses) {

@@ -30,6 +30,8 @@ struct SourcePreferences {
 // checked ones, or those that the primary now serves.
 [[nodiscard]] bool replaces_unchecked_pages(const ClusterState& state, const StorageStatus& source,
                                             uint64_t pages_id);
+// Whether a reachable site has checked pages, or is the primary and has those of `pages_id`, which is not 0.
+[[nodiscard]] bool can_confirm_unchecked_pages(const ClusterState& state, uint64_t pages_id);
 // Whether every acknowledged commit is in the redo of a site that has answered. The primary of
 // `leased_epoch_id` held the write lease after those commits, and before `state` was fetched.
 [[nodiscard]] bool shows_all_acknowledged_commits(const ClusterState& state, uint64_t leased_epoch_id = 0);
