@@ -1,5 +1,7 @@
 #include "query/session/snapshot_execution.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "common/base/serialization.h"
@@ -16,6 +18,8 @@ namespace redoguard {
 namespace {
 
 constexpr size_t kMaxIdleExecutorCount = 16;
+// Computed values up to this size do not depend on the memory that other statements use.
+constexpr size_t kMaxUnchargedValuesSize = 2 * sql::kMaxValueSize;
 constexpr size_t kCopyBatchSize = 256 * kKibibyte;
 // The limits are checked after this many bytes of a CopyData, whose rows can be 100 times as large.
 constexpr size_t kMaxCopyChunkSize = 64 * kKibibyte;
@@ -281,6 +285,7 @@ uint64_t SnapshotExecution::run_executor(ByteSpan parameters, const RunContext& 
                                transaction_.last_savepoint_number);
     });
   }
+  const absl::Cleanup release_charge = [this] { computed_values_charge_.release_memory(); };
   const uint64_t row_count = executor_->execute_plan(plan_, parameters, run, execution_context, *this);
   if (request_.statement->is_write) {
     transaction_.state.row_sequence = execution_context.row_sequence;
@@ -316,6 +321,7 @@ void SnapshotExecution::write_row(std::span<const sql::Value> values) {
   row_memory.set_size(0);
   if (!is_fetch_complete()) return;
   suspended_memory_.set_size(executor_->get_arena_size());
+  computed_values_charge_.release_memory();
   generator_->pause_body();
 }
 
@@ -468,7 +474,16 @@ void SnapshotExecution::transfer_copy_data(bool is_executed) {
   }
 }
 
+void SnapshotExecution::charge_computed_values() {
+  const size_t size = executor_->get_arena_size();
+  if (computed_values_charge_.set_size(size - std::min(size, kMaxUnchargedValuesSize))) return;
+  sql::throw_error(sqlstate::kOutOfMemory,
+                   "the running statements of this instance need more than {} MiB of memory",
+                   computed_values_charge_.get_limit() / kMebibyte);
+}
+
 void SnapshotExecution::check_for_interrupt() {
+  charge_computed_values();
   context_.yield_to_other_sessions();
   const size_t trial_page_count = trial_pages_ != nullptr ? trial_pages_->get_page_count() : 0;
   if (transaction_.snapshot.get_changed_page_count() + trial_page_count > kMaxRecordSize / kPageSize) {

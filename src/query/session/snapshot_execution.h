@@ -59,6 +59,8 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions, sql::Sequen
   uint64_t execute_write();
   // Precedes each row of a result with `locked_rows_`.
   void check_locked_rows();
+  // Throws 53200 if the work memory of the instance is exhausted.
+  void charge_computed_values();
   // Accounts for the row at `row_offset` of the output.
   void finish_row(size_t row_offset);
   [[nodiscard]] bool is_fetch_complete() const { return row_limit_ != 0 && fetched_row_count_ == row_limit_; }
@@ -133,7 +135,8 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions, sql::Sequen
   std::unique_ptr<LockedRowTracker> locked_rows_;  // For a query in parts, with locks or functions.
   SnapshotPageAccess* original_pages_ = nullptr;   // For `locked_rows_`, while `generator_` runs.
   SessionMemory::Reservation locked_rows_memory_{context_.memory};
-  SessionMemory::Reservation suspended_memory_{context_.memory};  // The computed values of `generator_`.
+  SessionMemory::Reservation suspended_memory_{context_.memory};   // The computed values of `generator_`.
+  MemoryCharge computed_values_charge_{get_work_memory_budget()};  // While `executor_` runs.
   std::unique_ptr<Generator> generator_;
 };
 
