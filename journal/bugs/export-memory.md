@@ -15,6 +15,7 @@
 These are single runs on a saturated machine. The tester's UPDATE now takes the storage process to 562 MiB.
 
 **Still proportional.** The record stays in memory, and storage holds a large frame again while it serves the read. A temporary file would put unencrypted rows on a volume that may be full. A bound needs reads of parts of a frame, which its one checksum prevents.
+`test_decoder_needs_less_memory_than_a_large_transaction` is the expected failure: 177 MiB for 92 MiB of rows.
 
 **Tests.** `test_dump_of_a_large_transaction_does_not_hold_its_decoded_rows` and `ReadsEqualBoundedPiecesOfPlainAndEncryptedLines`.
 

@@ -7,4 +7,4 @@
 **No fix was built.** The old snapshot would need every site to keep versions for the snapshots of every other site. The young ones would need a running applier that accepts a newer page, which is a
 [new state](../decisions/page-repair.md) in its cache, change buffer, history and handoff log. The result is an error, never another state.
 
-**No test.** One on real processes got 72000 in 28 of 30 runs, so it cannot be a strict expected failure. In the other two the snapshot survived, probably because the repair fetched the page before `page_scn_limit` had passed its change.
+**Test.** `YoungSnapshotSurvivesARepairThatRestartsApply` is the expected failure, in the simulator. One for the old snapshot, on real processes, got 72000 in 28 of 30 runs, so it cannot be a strict expected failure. In the other two the snapshot survived, probably because the repair fetched the page before `page_scn_limit` had passed its change.

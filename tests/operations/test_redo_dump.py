@@ -7,6 +7,8 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness import get_binary_path, wait_until
 from harness.memory import MEBIBYTE, read_peak_memory
 from harness.program import get_clean_environment
@@ -91,12 +93,13 @@ def test_dump_prints_no_unprotected_transaction_as_committed(start_cluster):
     assert dump_flags("a", "--include-void") == committed_flags | {"pending": (True, False)}
 
 
-def test_dump_of_a_large_transaction_does_not_hold_its_decoded_rows(start_cluster):
-    row_count = 400_000
-    cluster = start_cluster(instance_count=1)
+def measure_dump_memory(cluster, column_type, column_value, row_count):
+    """Returns the peak memory of the dump of one transaction that inserts `row_count` rows."""
     with cluster.connect() as connection:
-        connection.execute("CREATE TABLE entries (id bigint PRIMARY KEY, amount int)")
-        connection.execute(f"INSERT INTO entries SELECT id, id FROM generate_series(1, {row_count}) id")
+        connection.execute(f"CREATE TABLE entries (id bigint PRIMARY KEY, amount {column_type})")
+        connection.execute(
+            f"INSERT INTO entries SELECT id, {column_value} FROM generate_series(1, {row_count}) id"
+        )
         (scn,) = connection.execute("SELECT last_commit_scn()").fetchone()
     command = [get_binary_path(), "redo", "dump", "--site", "a", "--from-scn", str(scn), "--to-scn", str(scn)]
     environment = get_clean_environment() | cluster.environment
@@ -107,4 +110,22 @@ def test_dump_of_a_large_transaction_does_not_hold_its_decoded_rows(start_cluste
         output += process.stdout.read()
     assert process.returncode == 0
     assert output.count(b'"operation":"insert"') == row_count
-    assert peak_size < 120 * MEBIBYTE
+    return peak_size
+
+
+def test_dump_of_a_large_transaction_does_not_hold_its_decoded_rows(start_cluster):
+    assert measure_dump_memory(start_cluster(instance_count=1), "int", "id", 400_000) < 120 * MEBIBYTE
+
+
+class TransactionHeldInMemory(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=TransactionHeldInMemory, reason="see docs/known-issues.md")
+def test_decoder_needs_less_memory_than_a_large_transaction(start_cluster):
+    """The automatic export runs the same decoder inside the storage process."""
+    row_count = 120_000
+    cluster = start_cluster(instance_count=1)
+    peak_size = measure_dump_memory(cluster, "text", "repeat(md5(id::text), 25)", row_count)
+    if peak_size > row_count * 800:
+        raise TransactionHeldInMemory(peak_size)

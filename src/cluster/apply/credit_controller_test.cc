@@ -18,7 +18,7 @@ class CreditControllerTest : public testing::Test {
     Outcome outcome;
     for (int tick = 0, pause_tick_count = 0; tick < tick_count; ++tick) {
       applied_size = std::min(applied_size + apply_rate, end_size);
-      const uint64_t size = std::min(commit_rate, account.get_remaining_size());
+      const uint64_t size = round_up(std::min(commit_rate, account.get_remaining_size()), admission_size);
       end_size += size;
       account.charge_frame({end_size}, size);
       // The primary gets a credit one tick late.
@@ -48,6 +48,7 @@ class CreditControllerTest : public testing::Test {
   uint64_t applied_size = 0;
   uint64_t largest_frame_size = 0;
   uint64_t checkpoint_age_size = 0;
+  uint64_t admission_size = 1;  // The last admitted transactions may exceed the credit by this much.
   bool is_stream_late = false;
 };
 
@@ -82,6 +83,21 @@ TEST_F(CreditControllerTest, AdmitsCommitsThatQueuedDuringAStallGradually) {
             kApplyRate * (settings.max_backlog_time / settings.tick_interval));
   run_ticks(1000, 1000, kApplyRate);
   EXPECT_EQ(controller.get_credit().limit, ApplyLimit::kBacklogSize);
+}
+
+TEST_F(CreditControllerTest, LargeTransactionsThatQueuedDuringAStallCauseNoSecondPause) {
+  constexpr uint64_t kApplyRate = 5000;
+  constexpr uint64_t kStreamCount = 3;
+  run_ticks(500, 1000, 0);
+  run_ticks(20, 0, kApplyRate);
+  ASSERT_EQ(applied_size, end_size);
+  // Each stream admits one transaction, whose apply takes 0.4 s.
+  largest_frame_size = kApplyRate * (400ms / settings.tick_interval);
+  admission_size = kStreamCount * largest_frame_size;
+  const Duration pause =
+      run_ticks(500, admission_size, kApplyRate).longest_pause_tick_count * settings.tick_interval;
+  ASSERT_GT(pause, 1s) << "the known issue is fixed";
+  GTEST_SKIP() << "expected failure: pause_ms=" << pause / 1ms;
 }
 
 TEST_F(CreditControllerTest, DrainsInheritedBacklogWithoutPause) {

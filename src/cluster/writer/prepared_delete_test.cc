@@ -45,6 +45,7 @@ class PreparedDeleteTest : public PrimaryWriterTest {
       max_delay = std::max(max_delay, event_count - start_count);
       for (int count = 0; count < 20; ++count, ++event_count) run_event();
     }
+    max_delay_event_count_ = max_delay;
     return static_cast<double>(max_delay) / static_cast<double>(event_count);
   }
 
@@ -60,7 +61,21 @@ class PreparedDeleteTest : public PrimaryWriterTest {
     }
     expect_serial_results();
   }
+
+  size_t max_delay_event_count_ = 0;  // Of the last measure_longest_delay.
 };
+
+TEST_F(PreparedDeleteTest, DelayOfPaymentsDoesNotGrowWithTheDeletedRows) {
+  start_writers(1);
+  create_payments(12'000);
+  measure_longest_delay("DELETE FROM p WHERE created < 1000");
+  const size_t small_delete_delay = max_delay_event_count_;
+  measure_longest_delay("DELETE FROM p WHERE created < 10000");
+  ASSERT_GT(max_delay_event_count_, 2 * small_delete_delay) << "the known issue is fixed";
+  GTEST_SKIP() << "expected failure: a payment waits for " << max_delay_event_count_
+               << " events beside 9,000 "
+               << "deleted rows, and for " << small_delete_delay << " beside 1,000";
+}
 
 TEST_F(PreparedDeleteTest, PaymentsOnItsPagesWaitOnlyForItsEnd) {
   start_writers(1);

@@ -261,6 +261,23 @@ TEST_F(BackupTest, VerificationFailsIfTheEpochsOfARestoreDoNotFitASiteRecord) {
   EXPECT_NO_THROW(verify_backup());
 }
 
+// Release 0.7.0 did not limit the epochs after a base backup.
+TEST_F(BackupTest, RestoresMoreEpochsThanASiteRecordHolds) {
+  add_base(1);
+  add_redo(2);
+  for (int count = 0; count < 4700; ++count) {
+    record.configuration.cuts.push_back(
+        {record.configuration.epoch, {make_position(2)}, ScnVector::make_uniform({20}, 1)});
+    record.history.push_back({{.id = ++record.configuration.epoch.value, .target = "b"}});
+  }
+  add_epoch(2);
+  add_redo(3);
+  ASSERT_THAT([&] { std::ignore = verify_directory(directory); },
+              ThrowsMessage<BackupError>(HasSubstr("SCN 30 cannot be restored")))
+      << "the known issue is fixed";
+  GTEST_SKIP() << "expected failure: the cuts of the restored site record exceed its size limit";
+}
+
 TEST_F(BackupTest, RefusesALaterFormatVersion) {
   std::string content = read_small_file(path / "catalog-1").value();
   store_unaligned(&content[4], uint32_t{5});

@@ -12,9 +12,9 @@ using testing::ThrowsMessage;
 
 class ClockEvidenceTest : public BackupTest {
  protected:
-  ClockEvidenceTest() {
+  explicit ClockEvidenceTest(ClusterVersion cluster_version = 7) {
     catalog.database_id = record.configuration.database_id = kTestDatabaseId;
-    directory.raise_cluster_version(7);
+    directory.raise_cluster_version(cluster_version);
   }
 
   void add_base_at_tail() {
@@ -91,6 +91,29 @@ TEST_F(ClockEvidenceTest, StepOfBothClocksExpiresNothingButElapsedTimeDoes) {
   EXPECT_EQ(count_expired_bases(1h), 0);
   run_steps(4, 5min);
   EXPECT_EQ(count_expired_bases(1h), 1);
+}
+
+TEST_F(ClockEvidenceTest, RefusesATimeIfBothClocksWereAheadAlike) {
+  now += 10s;
+  add_base_at_tail();
+  run_steps(30);
+  ASSERT_EQ(find_scn(kStartTime + 20s), Scn{11}) << "the known issue is fixed";
+  GTEST_SKIP() << "expected failure: SCN 21 was committed at that time";
+}
+
+class UnfinalizedClockEvidenceTest : public ClockEvidenceTest {
+ protected:
+  UnfinalizedClockEvidenceTest() : ClockEvidenceTest(kFirstClusterVersion) {}
+};
+
+TEST_F(UnfinalizedClockEvidenceTest, RefusesATimeIfTheClockWasAheadFromTheStart) {
+  offset = 10s;
+  add_base_at_tail();
+  directory.commit_changes();
+  directory.raise_cluster_version(7);
+  run_steps(30);
+  ASSERT_EQ(find_scn(kStartTime + 20s), Scn{11}) << "the known issue is fixed";
+  GTEST_SKIP() << "expected failure: SCN 21 was committed at that time";
 }
 
 }  // namespace

@@ -67,5 +67,15 @@ TEST_F(LostCommitSearchTest, FindsAChangeOfAnOutdatedPageThatTheSiteHasNotReceiv
   EXPECT_THAT(find_lost_commit(*client, "b", "a", {}).value(), HasSubstr("page_scn=8 primary_page_scn=7"));
 }
 
+// Site b has changed version 7 instead of 8 and has recycled that redo. Releases up to 0.6.0 stored no
+// `unchecked_pages_id`.
+TEST_F(LostCommitSearchTest, FindsAChangeOfAnOutdatedPageInRecycledRedo) {
+  store_page("a", {8});
+  store_page("b", {9});
+  store_checkpoint_of_b({9});
+  ASSERT_EQ(find_lost_commit(*client, "a", "b", {}).value(), "") << "the known issue is fixed";
+  GTEST_SKIP() << "expected failure: the site with version 8 seems to lag";
+}
+
 }  // namespace
 }  // namespace redoguard

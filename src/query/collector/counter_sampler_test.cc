@@ -68,5 +68,13 @@ TEST_F(CounterSamplerTest, FindsANegativeSumWithoutRows) {
   EXPECT_THAT(sample_rows(0), Optional(HasSubstr("negative live size")));
 }
 
+// One sample precedes each release.
+TEST_F(CounterSamplerTest, FindsAnAbsentCounterInTheFirstSample) {
+  window.usage.erase(std::prev(window.usage.end()));
+  ASSERT_EQ(sample_rows(32), std::nullopt) << "the known issue is fixed";
+  ASSERT_TRUE(sample_all_rows());
+  GTEST_SKIP() << "expected failure: only a later sample reads the rows of that counter";
+}
+
 }  // namespace
 }  // namespace redoguard

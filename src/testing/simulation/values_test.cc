@@ -3,7 +3,7 @@
 #include <random>
 
 #include "common/protocol/value_messages.h"
-#include "testing/simulation/test_scenario.h"
+#include "testing/simulation/expected_failure.h"
 
 namespace redoguard {
 namespace {
@@ -106,6 +106,20 @@ void check_value_scenario(const std::function<void(ValueScenario&)>& script,
   };
   if (mutation == Mutation::kNone) return check_scenario(run_script, options);
   check_scenario_with_mutation(run_script, options, expected_failure);
+}
+
+// `script` returns a description of the known issue if a seed shows it.
+void check_known_value_issue(const std::function<std::optional<std::string>(ValueScenario&)>& script) {
+  check_scenario_with_expected_failure(
+      [&](const ScenarioContext& context) {
+        ValueScenario scenario(context);
+        if (const std::optional<std::string> issue = script(scenario))
+          throw Violation("{}{}", kExpectedFailurePrefix, *issue);
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        shorten_life_cycle(settings);
+        settings.storage.max_spare_redo_size = 0;
+      }});
 }
 
 TEST(ValuesTest, SpaceSettlesAfterAPurgeATruncationADropAndSingleCommits) {
@@ -340,6 +354,48 @@ TEST(ValuesTest, RelocationFreesAFullDisk) {
         disk.set_capacity(SimulatedDisk::kDefaultCapacity);
       },
       Mutation::kNone, "", [](ClusterSettings& settings) { settings.storage.max_spare_redo_size = 0; });
+}
+
+TEST(ValuesTest, RelocationFreesTheFullDiskOfTheSynchronousStandby) {
+  check_known_value_issue([](ValueScenario& scenario) -> std::optional<std::string> {
+    const Host host{"a", scenario.get_storage_status("a").view.applier.instance};
+    scenario.fill_table("documents");
+    scenario.run_for(2s);
+    stall_loop(scenario, host, "collector", 2s);
+    scenario.commit_transaction({{"DELETE FROM documents WHERE id % 4 <> 0"}});
+    scenario.run_for(1s);
+    SimulatedDisk& disk = scenario.cluster.get_disk("b");
+    disk.set_capacity(disk.get_used_size() + 700 * kKibibyte);
+    scenario.wait_until("a full disk", [&] { return scenario.get_storage_status("b").view.is_disk_full; });
+    const auto has_space = [&] { return scenario.get_storage_status("b").free_disk_size > 1400 * kKibibyte; };
+    const bool has_freed_space = scenario.environment.get_scheduler().run_until(has_space, 10s);
+    // A smaller batch would fit.
+    if (const uint64_t usable_size = scenario.get_storage_status("b").view.usable_disk_size;
+        !has_freed_space && usable_size != 0)
+      return fmt::format("usable_disk_size={}", usable_size);
+    disk.set_capacity(SimulatedDisk::kDefaultCapacity);
+    return std::nullopt;
+  });
+}
+
+TEST(ValuesTest, AStandbyThatTheDatabaseHasOutgrownCatchesUpAfterADrop) {
+  check_known_value_issue([](ValueScenario& scenario) -> std::optional<std::string> {
+    scenario.cluster_operator.set_repair_percent(0);
+    scenario.run_for(1s);
+    SimulatedDisk& disk = scenario.cluster.get_disk("c");
+    disk.set_capacity(disk.get_used_size() + 2 * kMebibyte);
+    for (const char* table : {"first", "second", "third"}) scenario.fill_table(table);
+    const Scn scn = scenario.commit_transaction({{"DROP TABLE first, second, third"}}).scn;
+    const auto has_caught_up = [&] { return scenario.get_storage_status("c").checkpoint.scn >= scn; };
+    if (!scenario.environment.get_scheduler().run_until(has_caught_up, 10s)) {
+      EXPECT_TRUE(scenario.get_storage_status("c").view.is_disk_full);
+      return fmt::format("checkpoint_scn={} drop_scn={}", scenario.get_storage_status("c").checkpoint.scn,
+                         scn);
+    }
+    disk.set_capacity(SimulatedDisk::kDefaultCapacity);
+    scenario.cluster_operator.set_repair_percent(100);
+    return std::nullopt;
+  });
 }
 
 // With a low retention limit, the redo of the relocation made each seed fail, also without any client.

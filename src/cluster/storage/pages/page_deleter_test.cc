@@ -40,6 +40,20 @@ struct StandbyWithPages : TestStandby {
   }
 };
 
+// The free extents of one stream are not adjacent, so each is a range of its own.
+TEST(PageDeletionTest, AcceptsTheFreeExtentsOfATableOfThreeTerabytes) {
+  constexpr uint64_t kExtentCount = 3 << 20;
+  StandbyWithPages standby;
+  ASSERT_TRUE(standby.write_checkpoint(standby.append_frames(5)));
+  ReleaseValues release{standby.view.applier.token,   {1},           {5}, {},
+                        standby.view.record.revision, {kUnusedPages}};
+  for (uint64_t index = 1; index < kExtentCount; ++index)
+    release.unused_pages.push_back({{index * 1024}, {index * 1024 + 128}});
+  ASSERT_TRUE(standby.site.send_request(release));
+  standby.site.scheduler.run_for(500ms);
+  EXPECT_EQ(standby.check_pages(), 17);
+}
+
 TEST(PageDeletionTest, DeletesOldPagesOnceTheCheckpointReachesTheRelease) {
   StandbyWithPages standby;
   ASSERT_TRUE(standby.write_checkpoint(standby.append_frames(4)));
