@@ -6,7 +6,6 @@ The testers, all models, left these. Each comes from reading unless it says othe
 |---|---|
 | Storage | Clients get no backpressure from relocation, so they may write sparse segments faster than it frees them |
 | Storage | The [estimate for a merge of page SCNs](decisions/flushes-at-size.md) assumes dense page numbers. One writer uses an eighth of them, so a merge may rewrite eight times as much, and page writes wait when it falls behind |
-| Storage | After the drop of a 3 TB table, each release lists 3 million free extents, in a message of 48 MB |
 | Storage | The plan of a relocation assumes 32 MiB/s, but above 3 GiB of free space a scan moves 256 KiB per round trip. With a distant synchronous standby and a write load, the copies may be sparser than the originals |
 | etcd | A stale heartbeat made a member with an old disk panic, under a discarded variant of a fix. A reachable learner that is never promoted may block other members |
 | Commit path | Seen once: `no valid lease` on a healthy instance while the coordinator was paused repeatedly |
@@ -27,12 +26,13 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | Membership | `coordinator_detector_` is not reset after an eviction; three coordinators were evicted within 120 ms on starved cores |
 | etcd | Seen: a refused `failover --storage-off` resets the promotion age, so a restarted standby is not confirmed as the grantor. With the clock margin, a long storage outage soon after a promotion is never confirmed either |
 | Shipping | Seed 123 of `SingleStreamCatchesUpFasterThanOneWindowPerRoundTrip` fails, for an unknown cause |
-| Memory | The arena of a prepared `DELETE`, and the computed values of all running statements of an instance, count against no limit |
 
 ## Closed leads
 
 | Lead | Verdict |
 |---|---|
+| After the drop of a 3 TB table, each release lists 3 million free extents, in a message of 48 MB | True, but a message may have 4 GiB. Storage accepts it and deletes its pages (`AcceptsTheFreeExtentsOfATableOfThreeTerabytes`, on a simulated disk). The delay of its loop was not measured |
+| The arena of a prepared `DELETE`, and the computed values of all running statements, count against no limit | The first is bounded; the second [reproduced and fixed](bugs/computed-values-of-all-statements.md) |
 | Exports and `redo dump` omit changes of schemas, sequences, types and privileges | [Reproduced and fixed](bugs/export-omits-catalog-objects.md) |
 | `TRUNCATE` under a cursor on the partition's parent; `substring(s, E'2', '3')` of 0.7.0; `UPDATE ... RETURNING INTO` in a trigger takes no lock | [Reproduced and fixed](bugs/row-domains-trigger-locks-and-held-cursors.md), the first only without a condition on the partition key |
 | Outcome recovery takes no hold | True, but no wrong answer, by reading: storage refuses a read of recycled redo, and the scan then reports 08007. It refuses a transaction only after it has read the whole range. The simulator runs with `min_retained_redo_size = 0` |

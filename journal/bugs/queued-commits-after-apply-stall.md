@@ -18,3 +18,4 @@ With its heavy seeds 1 and 23, and its start shifted by some milliseconds, 13 of
 
 **Open.** Each stream may still exceed its credit by the transactions that it has admitted. With transactions that are large for the applier,
 some of the shifted runs still paused for 1.5 to 3 s, although not at the time that the scenario checks.
+`LargeTransactionsThatQueuedDuringAStallCauseNoSecondPause` is the expected failure: in the model of the controller, three streams whose transactions take 0.4 s to apply pause for 2 s.

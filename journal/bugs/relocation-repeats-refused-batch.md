@@ -13,3 +13,4 @@ A failed step is repeated unchanged, and no other scan starts while one exists.
 
 **Cost.** Below `reserved_disk_size`, the first scans are up to half as large.
 The collector does not know the usable space of the synchronous standby, so a batch that only the standby lacks space for is still repeated.
+`RelocationFreesTheFullDiskOfTheSynchronousStandby` is the expected failure.
