@@ -593,6 +593,21 @@ TEST_F(UniqueKeyLockTest, RepeatedInsertKeepsItsSequenceValue) {
   EXPECT_EQ(waiter.run_query("COMMIT"), kCommitted);
 }
 
+TEST_F(UniqueKeyLockTest, RepeatedInsertSurvivesAnUnrelatedSchemaChange) {
+  reset_codes();
+  WireClient holder = connect_client();
+  WireClient waiter = connect_client();
+  holder.run_query("CREATE SEQUENCE ids START 5");
+  holder.run_query("BEGIN; DELETE FROM codes RETURNING id");
+  waiter.run_query("BEGIN; SELECT current_user FROM accounts FOR UPDATE");
+  send_blocked_query(waiter, "INSERT INTO codes VALUES (nextval('ids'), 1) RETURNING id");
+  EXPECT_EQ(connect_client().run_query("CREATE TABLE unrelated (id int)"), "C(CREATE TABLE) Z(I)");
+  holder.run_query("COMMIT");
+  EXPECT_THAT(waiter.read_responses(), EndsWith("D(5) C(INSERT 0 1) Z(T)"));
+  EXPECT_EQ(waiter.run_query("COMMIT"), kCommitted);
+  EXPECT_THAT(holder.run_query("SELECT id FROM codes"), HasSubstr("T(id) D(5) C(SELECT 1)"));
+}
+
 TEST_F(UniqueKeyLockTest, DeletionOfAnAlreadyLockedRowLocksItsKey) {
   WireClient holder = lock_account(1);
   WireClient waiter = connect_client();

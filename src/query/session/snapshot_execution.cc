@@ -234,7 +234,7 @@ uint64_t SnapshotExecution::execute_write() {
     const bool can_repeat =
         !log_index_ && context_.flush_count == flush_count && !context_.has_discarded_rows;
     if (error->code != sqlstate::kUniqueViolation || !finder.last_key || !can_repeat ||
-        !transaction_.wait_for_unique_key(plan_, finder.last_table, *finder.last_key)) {
+        !transaction_.wait_for_unique_key(request_, finder.last_table, *finder.last_key)) {
       log_error(*error);
       throw std::move(*error);
     }
@@ -286,7 +286,8 @@ uint64_t SnapshotExecution::run_executor(ByteSpan parameters, const RunContext& 
     });
   }
   const absl::Cleanup release_charge = [this] { computed_values_charge_.release_memory(); };
-  const uint64_t row_count = executor_->execute_plan(plan_, parameters, run, execution_context, *this);
+  const uint64_t row_count =
+      executor_->execute_plan(*request_.plan, parameters, run, execution_context, *this);
   if (request_.statement->is_write) {
     transaction_.state.row_sequence = execution_context.row_sequence;
     check_for_interrupt();

@@ -101,6 +101,8 @@ class SnapshotExecution final : sql::RowSink, sql::SessionFunctions, sql::Sequen
   SessionContext& context_;
   Transaction& transaction_;
   LoggedStatement request_;
+  const sql::PlanPointer first_plan_ =
+      request_.plan;  // A wait for a unique key can replace that of `request_`.
   const sql::Plan& plan_;
   const sql::TimeZone time_zone_;
   std::unique_ptr<sql::Executor> executor_;

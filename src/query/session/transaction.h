@@ -108,8 +108,8 @@ class Transaction {
   uint64_t last_savepoint_number = 0;
   size_t replayed_statement_count = 0;  // These have changed the snapshot without prepare_undo.
   // Called when a statement fails on the snapshot because of a duplicate key. Returns true if it has waited
-  // for that key, and the statement must run again on the new snapshot.
-  std::function<bool(const sql::Plan&, const sql::Table&, const LockRowsArguments::Row&)> wait_for_unique_key;
+  // for that key, and the statement must run again on the new snapshot, for which it may get another plan.
+  std::function<bool(LoggedStatement&, const sql::Table&, const LockRowsArguments::Row&)> wait_for_unique_key;
 
  private:
   SessionContext& context_;

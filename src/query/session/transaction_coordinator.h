@@ -186,8 +186,11 @@ class TransactionCoordinator {
   // Runs the logged statements on the snapshot; returns the first one that has another result.
   [[nodiscard]] std::optional<StatementConflict> replay_statements(ResultStream* stream = nullptr,
                                                                    bool checks_deferred_keys = false);
+  // Gives `statement` a plan for the replaced snapshot. Throws 40001 unless its parameters and columns stay.
+  void replan_statement(LoggedStatement& statement);
   // Implements Transaction::wait_for_unique_key.
-  bool wait_for_unique_key(const sql::Plan& plan, const sql::Table& table, const LockRowsArguments::Row& key);
+  bool wait_for_unique_key(LoggedStatement& statement, const sql::Table& table,
+                           const LockRowsArguments::Row& key);
   // Moves to a new snapshot and repeats the earlier statements on it, or throws 40001.
   void replace_snapshot();
   [[nodiscard]] bool can_replace_snapshot() {

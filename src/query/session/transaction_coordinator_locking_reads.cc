@@ -196,7 +196,19 @@ void TransactionCoordinator::replace_snapshot() {
   prepare_snapshot();
 }
 
-bool TransactionCoordinator::wait_for_unique_key(const sql::Plan& plan, const sql::Table& table,
+void TransactionCoordinator::replan_statement(LoggedStatement& statement) {
+  sql::PlanPointer plan;
+  std::optional<sql::SqlError> error = capture_statement_error([&] {
+    plan = context_.environment.plans.get_plan(
+        statement.statement->text, get_types(statement.parameter_types), transaction.snapshot.get_run());
+  });
+  if (error && !is_data_dependent(*error)) throw std::move(*error);
+  if (error || encode_plan_signature(*plan) != encode_plan_signature(*statement.plan))
+    fail_statement(make_serialization_failure());
+  statement.plan = std::move(plan);
+}
+
+bool TransactionCoordinator::wait_for_unique_key(LoggedStatement& statement, const sql::Table& table,
                                                  const LockRowsArguments::Row& key) {
   if (!can_replace_snapshot() ||
       !submitter_.wait_for_rows({table.name, table.tree, LockRowsArguments::kReleasedAtOnce, {key}},
@@ -204,7 +216,16 @@ bool TransactionCoordinator::wait_for_unique_key(const sql::Plan& plan, const sq
     return false;
   confirm_row_locks();
   replace_snapshot();
-  if (!sql::is_plan_valid(plan, transaction.snapshot.get_run())) fail_statement(make_serialization_failure());
+  const sql::PlanPointer old_plan = statement.plan;
+  if (sql::is_plan_valid(*old_plan, transaction.snapshot.get_run())) return true;
+  replan_statement(statement);
+  // The running statement has prepared its locks, its random source and its log entry for these.
+  const auto get_properties = [](const sql::Plan& plan) {
+    return std::tuple(plan.kind, plan.definition_stamp, plan.random_call_count, plan.uses_session_functions,
+                      plan.calls_stored_function, plan.may_lock_in_routine, plan.may_cascade);
+  };
+  if (get_properties(*statement.plan) != get_properties(*old_plan))
+    fail_statement(make_serialization_failure());
   return true;
 }
 
@@ -232,15 +253,7 @@ void TransactionCoordinator::lock_rows(LoggedStatement& statement) {
     if (outcome == SnapshotLockOutcome::kLockLost) fail_statement(make_lock_loss_error());
     if (!is_snapshot_replaceable) fail_statement(make_serialization_failure());
     replace_snapshot();
-    sql::PlanPointer plan;
-    std::optional<sql::SqlError> error = capture_statement_error([&] {
-      plan = context_.environment.plans.get_plan(
-          statement.statement->text, get_types(statement.parameter_types), transaction.snapshot.get_run());
-    });
-    if (error && !is_data_dependent(*error)) throw std::move(*error);
-    if (error || encode_plan_signature(*plan) != encode_plan_signature(*statement.plan))
-      fail_statement(make_serialization_failure());
-    statement.plan = std::move(plan);
+    replan_statement(statement);
   }
 }
 
