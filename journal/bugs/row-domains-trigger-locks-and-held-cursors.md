@@ -22,6 +22,15 @@ The code stays, and the manual now says so. The new result is PostgreSQL's, and 
 
 **Cost.** No format or message changes. Inside a block, a write whose trigger uses `RETURNING` now waits for the locks of other transactions, and one that can cascade to a table with a trigger runs once more. Not timed.
 
+## Regressions
+
+A tester of these fixes, a model, found two.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Beside an open cursor, a plain `INSERT` whose trigger has `RETURNING` got 40001 | The new lock found a changed row, and the snapshot could not be replaced | On such a snapshot both new kinds of lock wait for the commit, as before | `test_trigger_with_returning_commits_beside_a_cursor` |
+| `TRUNCATE` got 55006 for a partition that PostgreSQL excludes through a join, a `WITH` query or groups | Only the filter of the scan counted | Partitions count only for a plan with one scan and no other condition | `cursors.sql` |
+
 ## Still open
 
 | Bug | Obstacle |

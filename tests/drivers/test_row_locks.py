@@ -273,6 +273,20 @@ def test_returning_in_a_trigger_locks_its_rows(shared_cluster: Cluster, write: s
             holder.execute("DROP TABLE counters, invoices; DROP FUNCTION number_invoice")
 
 
+def test_trigger_with_returning_commits_beside_a_cursor(shared_cluster: Cluster) -> None:
+    insert = "INSERT INTO invoices DEFAULT VALUES"
+    with shared_cluster.connect("a.2") as batch, shared_cluster.connect("a.3") as other:
+        batch.execute(INVOICE_SCHEMA.format(COUNTER_WRITES["update"]) + ";" + insert)
+        try:
+            with batch.transaction():
+                batch.execute("DECLARE names CURSOR FOR SELECT number FROM invoices WHERE number = 1")
+                other.execute(insert)
+                batch.execute(insert)
+            assert other.execute("SELECT count(*), max(number) FROM invoices").fetchone() == (3, 3)
+        finally:
+            batch.execute("DROP TABLE counters, invoices; DROP FUNCTION number_invoice")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the snapshot computes all rows of the portal")
 def test_block_that_reads_the_writes_of_unfetched_rows_commits(shared_cluster: Cluster) -> None:
     with shared_cluster.connect("a.2") as connection, WireClient(shared_cluster.connect("a.2")) as client:

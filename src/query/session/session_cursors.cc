@@ -48,6 +48,17 @@ void append_converted_row(std::vector<sql::ResultColumn> columns, FormatCodes fo
   append_data_row(columns, formats, time_zone, values, output);
 }
 
+// Whether `node` has one scan, and no other condition that PostgreSQL could move into it.
+bool has_only_scan_conditions(const sql::PlanNode& node) {
+  const auto& operation = node.operation;
+  if (std::holds_alternative<sql::TableScanNode>(operation)) return true;
+  return (std::holds_alternative<sql::ProjectNode>(operation) ||
+          std::holds_alternative<sql::SortNode>(operation) ||
+          std::holds_alternative<sql::LimitNode>(operation) ||
+          std::holds_alternative<sql::LockNode>(operation)) &&
+         has_only_scan_conditions(node.inputs[0]);
+}
+
 // The text of an argument of EXECUTE after its assignment cast to `target`.
 std::optional<std::string> convert_argument(const sql::SessionCommand& command, size_t index,
                                             sql::TypeId target) {
@@ -194,8 +205,12 @@ std::map<std::string, bool> Session::list_cursor_tables(const sql::Statement& st
     return names;
   coordinator_.portals.visit_entries([&names](const Portal& portal) {
     if (!portal.is_cursor || portal.has_failed) return;
-    for (const sql::PlanTable& used : portal.prepared->plan->body->tables)
-      names[used.table->name] |= used.opens_all_partitions;
+    const sql::PlanBody& body = *portal.prepared->plan->body;
+    const auto* query = std::get_if<sql::QueryPlan>(&body.operation);
+    const bool is_single_scan =
+        query != nullptr && body.subqueries.empty() && has_only_scan_conditions(query->root);
+    for (const sql::PlanTable& used : body.tables)
+      names[used.table->name] |= is_single_scan && used.opens_all_partitions;
   });
   return names;
 }

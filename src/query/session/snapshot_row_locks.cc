@@ -28,15 +28,20 @@ class RowList final : public sql::RowLockObserver {
     Bytes encoded_rows;
   };
 
-  // Without `locks_written_rows`, it lists only the rows of locking clauses and of a routine's RETURNING.
-  RowList(SessionMemory& memory, const UnavailableRowMap& unavailable_rows, bool locks_written_rows)
-      : memory_(memory), unavailable_rows_(unavailable_rows), locks_written_rows_(locks_written_rows) {}
+  // Without `locks_written_rows`, it lists only the rows of locking clauses, and with `locks_returned_rows`
+  // those of a routine's RETURNING.
+  RowList(SessionMemory& memory, const UnavailableRowMap& unavailable_rows, bool locks_written_rows,
+          bool locks_returned_rows)
+      : memory_(memory),
+        unavailable_rows_(unavailable_rows),
+        locks_written_rows_(locks_written_rows),
+        locks_returned_rows_(locks_returned_rows) {}
 
   void record_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override {
     if (locks_written_rows_) add_row(table, phase_, {key, strength});
   }
   void record_returned_row_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override {
-    add_row(table, phase_, {key, strength});
+    if (locks_written_rows_ || locks_returned_rows_) add_row(table, phase_, {key, strength});
   }
   void record_requested_lock(const sql::Table& table, ByteSpan key, sql::LockStrength strength) override {
     add_row(table, phase_, {key, strength});
@@ -79,6 +84,7 @@ class RowList final : public sql::RowLockObserver {
   SessionMemory::Reservation memory_;
   const UnavailableRowMap& unavailable_rows_;
   bool locks_written_rows_;
+  bool locks_returned_rows_;
   Phase phase_ = Phase::kBeforeTriedRows;
 };
 
@@ -148,10 +154,11 @@ std::optional<SnapshotLockOutcome> lock_listed_rows(Transaction& transaction, Pr
 }  // namespace
 
 SnapshotLockOutcome lock_snapshot_rows(SessionContext& context, Transaction& transaction,
-                                       ProgramSubmitter& submitter, LoggedStatement& statement) {
+                                       ProgramSubmitter& submitter, LoggedStatement& statement,
+                                       bool locks_returned_rows) {
   statement.lock_decisions.clear();
   for (UnavailableRowMap unavailable_rows;;) {
-    RowList rows(context.memory, unavailable_rows, statement.statement->locks_rows);
+    RowList rows(context.memory, unavailable_rows, statement.statement->locks_rows, locks_returned_rows);
     Bytes decisions = SnapshotExecution(context, transaction, statement).report_row_locks(rows);
     if (const auto outcome =
             lock_listed_rows(transaction, submitter, statement.savepoint_number, rows, unavailable_rows)) {

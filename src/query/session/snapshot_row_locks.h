@@ -14,8 +14,10 @@ enum class SnapshotLockOutcome : uint8_t {
 };
 
 // Locks the rows that `statement` would lock if it ran on the transaction's snapshot now, and sets its
-// `lock_decisions`. May wait, and throws sql::SqlError.
+// `lock_decisions`. With `locks_returned_rows`, also those that its triggers change with RETURNING. May wait,
+// and throws sql::SqlError.
 [[nodiscard]] SnapshotLockOutcome lock_snapshot_rows(SessionContext& context, Transaction& transaction,
-                                                     ProgramSubmitter& submitter, LoggedStatement& statement);
+                                                     ProgramSubmitter& submitter, LoggedStatement& statement,
+                                                     bool locks_returned_rows);
 
 }  // namespace redoguard

@@ -232,10 +232,13 @@ bool TransactionCoordinator::wait_for_unique_key(LoggedStatement& statement, con
 void TransactionCoordinator::lock_rows(LoggedStatement& statement) {
   // The commit that follows such a write waits for the locks.
   if (!statement.plan->reads_table || (statement.statement->is_write && transaction.state.is_ending)) return;
+  // On a snapshot that cannot be replaced, locking a changed row gives 40001, whereas the commit can repeat
+  // the write. So a trigger's RETURNING and the triggers of referential actions then wait for the commit.
   const auto may_lock_in_routine = [&] {
     return statement.statement->is_write && statement.statement->kind <= sql::StatementKind::kCopyFrom &&
-           (statement.plan->may_lock_in_routine || context_.environment.plans.may_fire_trigger_by_action(
-                                                       *statement.plan, transaction.snapshot.get_run()));
+           (statement.plan->may_lock_in_routine || (statement.plan->may_cascade && can_replace_snapshot() &&
+                                                    context_.environment.plans.may_fire_trigger_by_action(
+                                                        *statement.plan, transaction.snapshot.get_run())));
   };
   if (!statement.statement->locks_rows && !may_lock_in_routine()) return;
   if (statement.plan->random_call_count > 0) transaction.program.assign_random_seed(statement);
@@ -246,7 +249,7 @@ void TransactionCoordinator::lock_rows(LoggedStatement& statement) {
     const SnapshotLockOutcome outcome =
         std::exchange(is_snapshot_outdated_, false)
             ? SnapshotLockOutcome::kOutdated
-            : lock_snapshot_rows(context_, transaction, submitter_, statement);
+            : lock_snapshot_rows(context_, transaction, submitter_, statement, is_snapshot_replaceable);
     if (outcome == SnapshotLockOutcome::kLocked) return;
     if (outcome == SnapshotLockOutcome::kLockedAfterSnapshot && !std::exchange(may_advance_snapshot, false))
       return;

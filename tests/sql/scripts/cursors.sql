@@ -118,6 +118,12 @@ BEGIN; DECLARE pending CURSOR FOR SELECT id FROM events WHERE id > 10 OR id < 0
 TRUNCATE old_events
 FETCH ALL FROM pending
 COMMIT
+BEGIN; DECLARE joined CURSOR FOR SELECT id FROM events JOIN (VALUES (11), (12)) v (key) ON key = id WHERE key = 11
+DECLARE grouped CURSOR FOR SELECT id FROM events GROUP BY id HAVING id = 11
+DECLARE nested CURSOR FOR WITH item AS (SELECT id FROM events) SELECT * FROM item WHERE id = 11
+TRUNCATE old_events
+FETCH ALL FROM joined
+COMMIT
 -- A cursor WITH HOLD formats its values in the time zone of each fetch.
 DECLARE times CURSOR WITH HOLD FOR SELECT moment, ARRAY[moment, NULL], timestamp '2020-01-01', 'text' FROM (VALUES (timestamptz '2020-01-01 00:00:00.5Z'), ('2020-07-01 00:00Z'), ('0044-03-15 12:00Z BC'), ('infinity'), (NULL)) v (moment)
 FETCH 1 FROM times
