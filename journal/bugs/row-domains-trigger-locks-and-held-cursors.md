@@ -37,4 +37,4 @@ A tester of these fixes, a model, found two.
 |---|---|
 | A cursor `WITH HOLD` computes its rows at `DECLARE`, and PostgreSQL at each fetch and at the commit | It would have to stay suspended, and run inside `COMMIT`. Not attempted |
 | A partition under a cursor with a condition on the partition key can be truncated. The cursor still returns the rows of its start | PostgreSQL refuses only the partitions that its planner has not excluded. Refusing all would reject valid statements |
-| A deferred `MATCH FULL`, the mode of a replaced key, 20 labels at one position of an enum, and an overload for `timestamptz` give errors that PostgreSQL does not | Found late, and not attempted. None gives a wrong result |
+| The mode of a replaced key and 20 labels at one position of an enum give errors that PostgreSQL does not | Neither gives a wrong result. See [the open refusals](open-refusals-of-valid-statements.md) |

@@ -180,6 +180,18 @@ def test_definitions_without_a_mark_have_the_previous_meaning_or_fail(output_dir
             assert connection.execute(item_query).fetchall() == [("ICBC01",)]
 
 
+def test_untyped_argument_prefers_an_overload_only_after_the_finalization(output_directory):
+    with run_archive(output_directory / "cluster", 6) as cluster, cluster.connect("b.1") as connection:
+        for name in ("timestamp", "timestamptz"):
+            connection.execute(
+                f"CREATE FUNCTION get_kind({name}) RETURNS text LANGUAGE sql AS $$SELECT '{name}'$$"
+            )
+        with pytest.raises(psycopg.errors.AmbiguousFunction):
+            connection.execute("CREATE VIEW kinds AS SELECT get_kind('2025-01-01')")
+        cluster.run_command("upgrade", "finalize")
+        assert connection.execute("SELECT get_kind('2025-01-01')").fetchall() == [("timestamptz",)]
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md")
 def test_dynamic_statement_with_new_syntax_is_refused_before_the_finalization(output_directory):
     function = """CREATE FUNCTION get_item(OUT item jsonb) LANGUAGE plpgsql

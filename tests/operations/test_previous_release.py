@@ -373,3 +373,22 @@ def test_upgrade_corrects_the_index_of_a_copied_partition(output_directory, monk
         with open_connection(deployment.get_endpoint("a.1"), deployment.credentials) as connection:
             with pytest.raises(psycopg.errors.UniqueViolation):
                 connection.execute("INSERT INTO cards VALUES (1, 'A')")
+
+
+@pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.InvalidColumnReference, reason="docs/known-issues.md")
+def test_previous_release_infers_a_new_index_on_a_subscript(output_directory, monkeypatch):
+    upsert = "INSERT INTO messages VALUES ('[1]') ON CONFLICT ((body['0'])) DO NOTHING"
+    monkeypatch.setenv("REDOGUARD_BINARY", str(PREVIOUS_RELEASE))
+    with contextlib.ExitStack() as stack:
+        deployment = Deployment(stack, output_directory, {"a": 1})
+        deployment.execute_statement("a.1", "CREATE TABLE messages (body jsonb)")
+        for program, statement in [
+            (CURRENT_RELEASE, f"CREATE UNIQUE INDEX ON messages ((body['0'])); {upsert}"),
+            (PREVIOUS_RELEASE, upsert),
+        ]:
+            monkeypatch.setenv("REDOGUARD_BINARY", str(program))
+            install_release(deployment, "a", program)
+            deployment.execute_statement("a.1", "SELECT 1")
+            with open_connection(deployment.get_endpoint("a.1"), deployment.credentials) as connection:
+                connection.execute(statement)

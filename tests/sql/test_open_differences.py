@@ -44,12 +44,6 @@ CASES = {
         "CREATE TABLE payments (id int)",
         "DO $$ DECLARE target regclass := 'payments'; BEGIN PERFORM target::oid; END $$",
     ],
-    "a deferred MATCH FULL key refuses a partly NULL key at once": [
-        "CREATE TABLE parent (a int, b int, PRIMARY KEY (a, b))",
-        "CREATE TABLE child "
-        "(a int, b int, FOREIGN KEY (a, b) REFERENCES parent MATCH FULL INITIALLY DEFERRED)",
-        "INSERT INTO child VALUES (1, NULL)",
-    ],
     "SET CONSTRAINTS applies to a later key with the same name": [
         "CREATE TABLE parent (id int PRIMARY KEY)",
         "CREATE TABLE child (id int CONSTRAINT child_key REFERENCES parent INITIALLY DEFERRED)",
@@ -62,11 +56,6 @@ CASES = {
         "CREATE TYPE state AS ENUM ('first', 'last')",
         "DO $$ BEGIN FOR label IN 1..20 LOOP "
         "EXECUTE format('ALTER TYPE state ADD VALUE %L AFTER %L', label, 'first'); END LOOP; END $$",
-    ],
-    "a string literal does not prefer the overload for timestamptz": [
-        "CREATE FUNCTION get_kind(timestamptz) RETURNS int LANGUAGE sql AS 'SELECT 1'",
-        "CREATE FUNCTION get_kind(timestamp) RETURNS int LANGUAGE sql AS 'SELECT 2'",
-        "SELECT get_kind('2025-01-01')",
     ],
     "TRUNCATE accepts a partition under a cursor with a condition on the partition key": [
         "CREATE TABLE events (id int) PARTITION BY RANGE (id)",

@@ -107,3 +107,9 @@ DO $$ DECLARE item record; BEGIN SELECT amount INTO item FROM limits; SELECT amo
 DO $$ DECLARE item record; BEGIN SELECT ARRAY[amount] AS amounts INTO item FROM limits; item.amounts := ARRAY[4]; END $$
 DO $$ DECLARE item record; BEGIN SELECT NULL::int AS code INTO item; PERFORM accept(item.code); END $$
 DO $$ DECLARE item record; BEGIN SELECT * INTO item FROM limits WHERE false; PERFORM accept(item.code); END $$
+-- A variable with %TYPE of a NOT NULL domain needs an initial value.
+CREATE DOMAIN required_count AS int NOT NULL
+CREATE TABLE required_counts (amount required_count)
+DO $$ DECLARE total required_counts.amount%TYPE; BEGIN total := 1; END $$
+DO $$ DECLARE total required_counts.amount%TYPE := 0; BEGIN total := 1; END $$
+DO $$ DECLARE total required_counts%ROWTYPE; BEGIN total.amount := 1; END $$

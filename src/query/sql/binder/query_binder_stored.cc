@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/base/cluster_version.h"
 #include "query/sql/access/access_list.h"
 #include "query/sql/binder/query_binder.h"
 #include "query/sql/binder/stored_expression.h"
@@ -87,6 +88,45 @@ std::optional<OverloadMatch> match_overload(const FunctionRecord& record,
     if (!is_given[index] && inputs[index]->default_text.empty()) return std::nullopt;
   }
   return match;
+}
+
+// Whether `match` differs from `other` only for untyped arguments, where it has the preferred type of the
+// category of both.
+bool is_preferred_overload(const OverloadMatch& match, const OverloadMatch& other,
+                           std::span<const Expression> arguments) {
+  const std::vector<const FunctionParameter*> inputs = match.record->list_inputs();
+  const std::vector<const FunctionParameter*> other_inputs = other.record->list_inputs();
+  bool has_difference = false;
+  for (size_t position = 0; position < arguments.size(); ++position) {
+    const FunctionParameter& input = *inputs[match.input_indexes[position]];
+    const FunctionParameter& other_input = *other_inputs[other.input_indexes[position]];
+    const TypeId type = input.get_type().id;
+    const TypeId other_type = other_input.get_type().id;
+    if (type == other_type && input.user_type == other_input.user_type) continue;
+    const bool is_preferred_type =
+        (type == TypeId::kDouble && is_number_type(other_type)) ||
+        (type == TypeId::kTimestampTz && (is_datetime_type(other_type) || other_type == TypeId::kTime));
+    if (!is_untyped(arguments[position].type.id) || input.user_type || !is_preferred_type) return false;
+    has_difference = true;
+  }
+  return has_difference;
+}
+
+// nullptr if the call is ambiguous. `matches` is not empty.
+const OverloadMatch* choose_overload(std::span<const OverloadMatch> matches,
+                                     std::span<const Expression> arguments) {
+  const OverloadMatch& best = *std::ranges::max_element(matches, {}, &OverloadMatch::score);
+  if (std::ranges::count(matches, best.score, &OverloadMatch::score) == 1) return &best;
+  // Release 0.7.0 could not run a view or function with such a call.
+  if (get_active_version() == kFirstClusterVersion) return nullptr;
+  const OverloadMatch* preferred = &matches.front();
+  for (const OverloadMatch& match : matches) {
+    if (is_preferred_overload(match, *preferred, arguments)) preferred = &match;
+  }
+  const bool is_unique = std::ranges::all_of(matches, [&](const OverloadMatch& other) {
+    return &other == preferred || is_preferred_overload(*preferred, other, arguments);
+  });
+  return is_unique ? preferred : nullptr;
 }
 
 // `bytes` is the SQLSTATE and the message.
@@ -334,10 +374,11 @@ std::optional<Expression> QueryBinder::bind_stored_call(const PgQuery__FuncCall&
   if (matches.empty())
     throw_error(sqlstate::kUndefinedFunction, "function {} does not exist",
                 describe_call(name.name, arguments));
-  const OverloadMatch& match = *std::ranges::max_element(matches, {}, &OverloadMatch::score);
-  if (std::ranges::count(matches, match.score, &OverloadMatch::score) > 1)
+  const OverloadMatch* const chosen = choose_overload(matches, arguments);
+  if (chosen == nullptr)
     throw_error(sqlstate::kAmbiguousFunction, "function {} is not unique",
                 describe_call(name.name, arguments));
+  const OverloadMatch& match = *chosen;
   FunctionRecord record = *match.record;
   if (record.is_trigger) throw_unsupported("a direct call of a trigger function");
   access.add_object_use(make_function_securable(object->name.name, record), privilege::kExecute);

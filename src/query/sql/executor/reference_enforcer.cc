@@ -14,15 +14,14 @@ std::string quote_table_name(const Table& table) {
   return quote_identifier(table.schema) + '.' + quote_identifier(table.get_local_name());
 }
 
-// Such as "a = $1" for each referencing column. `make_value` gets the position of the column in the key.
-std::vector<std::string> list_equations(const Reference& reference,
-                                        absl::FunctionRef<std::string(size_t)> make_value) {
-  std::vector<std::string> equations;
-  equations.reserve(reference.key.columns.size());
+// Such as "a = $1" for each referencing column. `make_suffix` gets the position of the column in the key.
+std::vector<std::string> list_column_terms(const Reference& reference,
+                                           absl::FunctionRef<std::string(size_t)> make_suffix) {
+  std::vector<std::string> terms;
+  terms.reserve(reference.key.columns.size());
   for (const size_t index : reference.key.columns)
-    equations.push_back(quote_identifier(reference.child.columns[index].name) + " = " +
-                        make_value(equations.size()));
-  return equations;
+    terms.push_back(quote_identifier(reference.child.columns[index].name) + ' ' + make_suffix(terms.size()));
+  return terms;
 }
 
 // `values` are those of Table::referenced_columns.
@@ -172,10 +171,11 @@ void ReferenceEnforcer::apply_action(const Reference& reference, const KeyValues
     run_on_children(reference, "DELETE FROM " + table_name, old_key);
     return;
   }
-  const std::vector<std::string> assignments = list_equations(reference, [&](size_t position) -> std::string {
-    if (cascades) return fmt::format("${}", old_key.values.size() + position + 1);
-    return action == ReferentialAction::kSetNull ? "NULL" : "DEFAULT";
-  });
+  const std::vector<std::string> assignments =
+      list_column_terms(reference, [&](size_t position) -> std::string {
+        if (cascades) return fmt::format("= ${}", old_key.values.size() + position + 1);
+        return action == ReferentialAction::kSetNull ? "= NULL" : "= DEFAULT";
+      });
   if (buffers_.triggers != nullptr) cancel_update_statement_triggers(*buffers_.triggers, reference.child);
   run_on_children(reference, fmt::format("UPDATE {} SET {}", table_name, fmt::join(assignments, ", ")),
                   old_key, cascades ? new_key : nullptr);
@@ -226,16 +226,22 @@ uint64_t ReferenceEnforcer::run_on_children(const Reference& reference, std::str
                                             std::string_view suffix) {
   std::vector<TypeId> types;
   std::vector<Value> values;
-  for (const KeyValues* part : {&key, new_key}) {
-    if (part == nullptr) continue;
-    for (const size_t index : part->column_indexes) types.push_back(part->table.columns[index].type.id);
-    values.insert(values.end(), part->values.begin(), part->values.end());
-  }
+  const auto add_parameter = [&](const KeyValues& part, size_t position) {
+    types.push_back(part.table.columns[part.column_indexes[position]].type.id);
+    values.push_back(part.values[position]);
+  };
+  // Only a violated MATCH FULL key has a NULL in `key`, and then there is no `new_key`.
+  const std::vector<std::string> conditions =
+      list_column_terms(reference, [&](size_t position) -> std::string {
+        if (key.values[position].is_null()) return "IS NULL";
+        add_parameter(key, position);
+        return fmt::format("= ${}", values.size());
+      });
+  for (size_t position = 0; new_key != nullptr && position < new_key->values.size(); ++position)
+    add_parameter(*new_key, position);
   // A parameter of an enum type is passed as its label.
   std::vector<TypeId> declared_types = types;
   std::ranges::replace(declared_types, TypeId::kEnum, TypeId::kUnspecified);
-  const std::vector<std::string> conditions =
-      list_equations(reference, [](size_t position) { return fmt::format("${}", position + 1); });
   const PlanPointer plan = buffers_.reference_plans->get_plan(
       fmt::format("{}{} WHERE {} {}", search_path_prefix_, command, fmt::join(conditions, " AND "), suffix),
       declared_types, run_);

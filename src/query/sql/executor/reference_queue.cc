@@ -1,5 +1,7 @@
 #include "query/sql/executor/reference_queue.h"
 
+#include <algorithm>
+
 #include "query/sql/table/foreign_key.h"
 
 namespace redoguard::sql {
@@ -7,6 +9,12 @@ namespace {
 
 constexpr size_t kMinDeduplicatedEventCount = 16;
 constexpr size_t kInitialEventCount = 4;
+
+// The transaction may still complete a partly NULL key of a deferrable MATCH FULL constraint.
+bool needs_key_check(const Table& table, const ForeignKey& key, const Value* row) {
+  if (!key.is_match_full || !key.is_deferrable) return needs_parent_row(table, key, row);
+  return !std::ranges::all_of(key.columns, [row](size_t index) { return row[index].is_null(); });
+}
 
 }  // namespace
 
@@ -24,7 +32,7 @@ void ReferenceQueue::record_change(const Table& table, const Value* old_row, con
     // The update may move the row to a key that a pending change has already passed.
     if (old_row != nullptr && !key.is_pending && values == encode_columns(table, key.columns, old_row))
       continue;
-    if (!needs_parent_row(table, key, new_row)) continue;
+    if (!needs_key_check(table, key, new_row)) continue;
     if (events_.size() < kMinDeduplicatedEventCount || queued_keys_.emplace(&key, values).second)
       add_event({&table, &key, {}, std::move(values)});
   }

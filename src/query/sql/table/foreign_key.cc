@@ -22,6 +22,10 @@ SqlError make_child_error(const Table& child, const ForeignKey& key, std::string
           {.schema = child.schema, .table = child.get_local_name(), .constraint = key.name}};
 }
 
+SqlError make_partly_null_error(const Table& child, const ForeignKey& key) {
+  return make_child_error(child, key, "MATCH FULL does not allow mixing of null and nonnull key values.");
+}
+
 std::string describe_columns(const Table& table, std::span<const size_t> column_indexes,
                              std::span<const Value> values, TimeZone time_zone) {
   std::vector<std::string> names;
@@ -73,7 +77,7 @@ bool needs_parent_row(const Table& child, const ForeignKey& key, const Value* ro
   const auto null_count =
       std::ranges::count_if(key.columns, [row](size_t index) { return row[index].is_null(); });
   if (key.is_match_full && null_count > 0 && null_count < std::ssize(key.columns))
-    throw make_child_error(child, key, "MATCH FULL does not allow mixing of null and nonnull key values.");
+    throw make_partly_null_error(child, key);
   return null_count == 0;
 }
 
@@ -82,7 +86,8 @@ bool has_parent_row(TreeStore& store, const Table& parent, const ForeignKey& key
   absl::InlinedVector<Value, 32> row(parent.columns.size());
   for (size_t position = 0; position < values.size(); ++position) {
     const size_t index = key.parent_columns[position];
-    if (!is_in_type_range(parent.columns[index].type.id, values[position])) return false;
+    if (values[position].is_null() || !is_in_type_range(parent.columns[index].type.id, values[position]))
+      return false;
     row[index] = values[position];
   }
   if (parent.partition_key) {
@@ -103,6 +108,7 @@ bool has_parent_row(TreeStore& store, const Table& parent, const ForeignKey& key
 SqlError make_missing_parent_error(const Reference& reference, std::span<const Value> values,
                                    TimeZone time_zone) {
   const auto& [child, key, parent] = reference;
+  if (std::ranges::any_of(values, &Value::is_null)) return make_partly_null_error(child, key);
   const std::string predicate = fmt::format(R"( is not present in table "{}".)", parent.get_local_name());
   return mark_shown_columns(
       make_child_error(child, key, describe_columns(child, key.columns, values, time_zone) + predicate),
