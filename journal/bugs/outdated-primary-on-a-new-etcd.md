@@ -23,8 +23,12 @@ so it also ends the [repeated sequence values](sequence-repeats-after-destroyed-
 **My first version failed in the simulator.** It accepted `is_serving`, which also counts a renewal that the coordinator has read. A late read of the lost store showed one, and the outdated primary filled the new store in 3 of 8 seeds.
 Only the instance's own lease counts now.
 
+**Wrong advice.** A tester, a model, found two mistakes in the command that `status` named. It chose a standby beside a restarted primary, which the command refuses while the primary runs.
+And it skipped a synchronous standby without a running instance, so the advised promotion of the distant site dropped commits. The choice now depends only on the disks,
+and a primary with an old or empty disk is among the sites to switch off. The two `StatusAdvises` tests cover them.
+
 **Cost.** After the loss of etcd together with the primary or its synchronous standby, or with any site while commits wait for no standby, the cluster stays closed until that site returns or the operator forces a promotion.
-`history` then reports a possible loss, and sequences jump. A site with 0.7.0 still fills the store without evidence.
+`history` then reports a possible loss, and sequences jump: the tester saw a `serial` column continue at 1,644,167,168. A site with 0.7.0 still fills the store without evidence.
 
 **Tests.** `NewStoreTest` and `tests/faults/test_new_etcd.py`. They replace two expected failures that called `can_supersede_fork` and `begin_epoch` with records that a new store no longer produces.
 The fault is not among the simulator's random ones, because a further kind changes the draws of every fixed seed; `RandomSitesMissTheNewStore` draws the sites and times instead.

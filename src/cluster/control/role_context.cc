@@ -9,16 +9,22 @@
 namespace redoguard {
 namespace {
 
-// The site whose forced promotion loses no commit if inputs.record is current, or else loses least.
+// The site whose forced promotion loses no commit if inputs.record is current, or else loses least. Only the
+// disks decide, because the operator can start the instances of a site.
 std::string select_advised_site(const RoleInputs& inputs) {
-  const ClusterConfiguration& configuration = inputs.record.configuration;
-  const auto has_kept_running = [&](const std::string& site) {
-    return check_promotable(inputs.record, site, inputs.statuses) && inputs.statuses.at(site).is_verified();
+  const ClusterRecord& record = inputs.record;
+  const auto get_rank = [&](const auto& entry) {
+    const auto& [site, status] = entry;
+    const bool has_copy = !status.is_empty() && !status.is_foreign_to(record);
+    const bool is_disk_current = has_copy && check_disk_current(record, site, inputs.statuses);
+    const bool is_intact_primary =
+        site == record.configuration.primary_site && (is_disk_current || status.is_open_primary_of(record));
+    const bool has_protected_commits = has_copy && has_passed_barrier(record.configuration, site, status);
+    return std::tuple(has_copy, is_intact_primary, status.is_in_epoch_of(record),
+                      has_protected_commits && status.is_verified(), is_disk_current, has_protected_commits,
+                      has_copy ? status.get_watermark() : Scn{});
   };
-  if (has_kept_running(configuration.primary_site)) return configuration.primary_site;
-  if (configuration.requires_standby() && has_kept_running(configuration.synchronous_site))
-    return configuration.synchronous_site;
-  return find_newest_site(inputs.record, inputs.statuses).value_or(inputs.site);
+  return std::ranges::max_element(inputs.statuses, {}, get_rank)->first;
 }
 
 }  // namespace
@@ -47,11 +53,13 @@ Result<> RoleContext::check_empty_store_writable(const RoleInputs& inputs) const
   const std::vector<std::string> missing_sites = list_unreachable_sites(identity.sites, inputs.statuses);
   if (missing_sites.empty()) return {};
   const std::string target = select_advised_site(inputs);
+  // A detached promotion of another site needs the statement that the primary is off.
+  SiteStatuses running_sites = inputs.statuses;
+  if (target != record.configuration.primary_site) running_sites.erase(record.configuration.primary_site);
   return make_error(
       ErrorCode::kConflict,
       "etcd has no configuration record, and site {} is unreachable and may hold a newer one; {}",
-      missing_sites.front(),
-      describe_forced_promotion(record, target, identity.sites, inputs.statuses, false));
+      missing_sites.front(), describe_forced_promotion(record, target, identity.sites, running_sites, false));
 }
 
 Task<StepResult> RoleContext::commit_record(const RoleInputs& inputs, ClusterRecord next,

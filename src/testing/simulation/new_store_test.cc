@@ -118,6 +118,38 @@ TEST(NewStoreTest, StatementOfTheOperatorReplacesALostSite) {
   }
 }
 
+// The promotion of a standby would be refused while the primary runs.
+TEST(NewStoreTest, StatusAdvisesARestartedPrimaryWithAnIntactDisk) {
+  check_scenario([](Scenario& scenario) {
+    settle_cluster(scenario);
+    scenario.cluster.get_store().start_outage(2s);
+    set_site_power(scenario, {"c"}, false);
+    scenario.stop_site("a");
+    erase_store(scenario);
+    scenario.start_site("a");
+    scenario.run_for(5s);
+    follow_advised_failover(scenario, "a", "c");
+    set_site_power(scenario, {"c"}, true);
+  });
+}
+
+TEST(NewStoreTest, StatusAdvisesTheSynchronousStandbyWhileItsInstancesAreStopped) {
+  check_scenario([](Scenario& scenario) {
+    settle_cluster(scenario);
+    scenario.cluster.get_store().start_outage(2s);
+    set_site_power(scenario, {"a"}, false);
+    for (const Host& host : scenario.cluster.list_instances("b")) scenario.cluster.stop_host(host);
+    erase_store(scenario);
+    scenario.run_for(5s);
+    scenario.cluster_operator.wait_for_status();
+    const auto advice = scenario.cluster_operator.find_advised_failover();
+    if (!advice || advice->site != "b")
+      throw Violation("unexpected advice: {}", scenario.cluster_operator.describe_status());
+    scenario.start_site("b");
+    set_site_power(scenario, {"a"}, true);
+  });
+}
+
 // Any site may be paused during a role change, and any others may be stopped when the store is erased.
 TEST(NewStoreTest, RandomSitesMissTheNewStore) {
   check_scenario([](Scenario& scenario) {
