@@ -56,12 +56,16 @@ def test_backup_has_the_last_commit_of_instances_that_were_killed_together(start
             ((scn,),) = connection.execute("SELECT last_commit_scn()")
             for process_id in process_ids:
                 os.kill(process_id, signal.SIGKILL)
+        for name in ("a.1", "a.2"):
+            cluster.run_dev("kill", name)  # Waits for the exit: `dev start` skips an exiting process.
         threads = cluster.get_status()["sites"]["a"]["threads"]
         return scn if min(thread["durable_scn"] for thread in threads) < scn else None
 
     try:
         scn = wait_until(kill_instances_after_a_commit, "different ends", ignored=(psycopg.Error,))
-    except TimeoutError:
+    except TimeoutError as error:
+        if "different ends" not in str(error):
+            raise
         pytest.skip("the eviction of a.2 preceded every commit")
     backup = Backup(cluster)
     result = backup.run_command("--timeout", "5s", check=False)
