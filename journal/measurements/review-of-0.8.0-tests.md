@@ -81,3 +81,31 @@ The manual was compared with the promises of 0.7.0.
 | `clients.md`: memory for changes that wait for apply | Up to a quarter of `cache_size`, if that exceeds 1 GiB | **Weaker** above a cache of 4 GiB, where `configuration.md` already had the larger buffer |
 | `clients.md`, `sql.md`: results stream | Not a cursor with a session function and no table, nor an operation that buffers rows | **Weaker.** The first is a known issue with an expected failure; `queries.md` already had the second |
 | `clients.md`: one round trip runs once; `configuration.md`: `checkpoint_interval` is the longest time between checkpoints; `architecture.md`: each commit has its own SCN | "Once" is dropped; the time is approximate; a pipelined group shares an SCN | **Weaker wording.** Other pages of 0.7.0 already contradicted each |
+
+## Changes after e208b99a
+
+A fourth reviewer, a model that wrote none of the changes, read the differences between e208b99a and 9ba93b35. It built nothing, and ran only the test that it restored.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_backup_has_the_last_commit_of_instances_that_were_killed_together` | Any `TimeoutError` of its attempts skips it | Weaker: a primary that did not restart also skipped it. **Restored:** only the timeout of the attempts does, and each waits for the exit of its instances. It failed as expected in 30 of 30 runs |
+| `SwitchoverIsCancelledWithoutTheStore`, `SwitchoverThatThePrimaryHasCancelledPromotesNobody` and its mutation, `test_commits_resume_when_an_etcd_outage_begins_in_a_switchover` | Removed, or an expected failure again | **Weaker,** because [the fix was reverted](../bugs/open-etcd-outage-in-switchover.md). The expected failures are strict and keep the limits of 2 s and 8 s. The simulated one covers only the distant target |
+| `LongSchemaChangeDelaysNoOtherTableOnAnotherWriter` | An expected failure again | **Weaker,** because [that fix was reverted](../bugs/open-schema-change-stops-other-instances.md) too. It is strict, and checks the serial results before it skips |
+| `SuccessorMayBeLostUnlessTheGrantorOrEverySiteHasKeptItsState` | An unreachable site gives false instead of true, in a new test | Exact for changed behaviour, but **narrower:** the cases of a single site and of an unreachable primary are dropped |
+| `OutdatedPrimaryDoesNotSupersedeItsLosslessSuccessor`, `ForcedPromotionAfterSeedsDistrustsTheGenerationsOfANewStore` | `NewStoreTest` and `test_new_etcd.py` replace these expected failures | Stricter for the first: they run its whole trigger and forbid the outdated reads too. The second forced a standby, but the new test of sequence values forces the former primary; the simulation forces both |
+| `test_old_snapshot_does_not_restart_a_dropped_sequence` | Replaced by a case that requires 40001 | As strict against repeated values, for changed behaviour: the transaction got further values before, and now fails |
+| `test_refused_insert_takes_no_sequence_value`, `test_trigger_of_a_referential_action_locks_its_rows`, two cases of `test_open_difference` | Tests that must pass replace these expected failures | Stricter: the old statements remain, with more variants |
+| The cases of `test_open_difference` for a cursor `WITH HOLD` and for NULL from an outer join | Narrowed to what is still open | Equal: `cursors.sql` and `domain_values.sql` require the old cases |
+| `test_dump_of_a_large_transaction_does_not_hold_its_decoded_rows`, `connect_after_upgrade`, `CreditControllerTest`, `ClockEvidenceTest`, `PreparedDeleteTest`, the `QueryExecutor` of the writer tests | Extracted functions and new parameters | Equal: the defaults are the old values |
+| `StatusSummaryTest`, `LossOfTheDirectRoute...`, the storage fuzzer | A stored record; messages are coded with their version | Equal |
+| `test_trigger_of_a_copy_locks_its_rows`, `test_functions_keep_their_meaning_or_fail`, four SQL scripts | More cases | Stricter |
+
+| Statement | Change | Verdict |
+|---|---|---|
+| `operations.md`: a switchover without etcd; `sql.md`: writes beside a long schema change | They wait again | **Weaker,** with the reverted fixes. Both are known issues |
+| `incidents.md`: a new etcd cluster | Unless a primary is serving, it needs every site or a forced promotion | **Less available,** as the cost of a fix for outdated reads |
+| `schema.md`: `nextval` after a `DROP SEQUENCE`, `setval` beside a locking clause; `clients.md`: a `SKIP LOCKED` claim whose subquery has changed; `sql.md`: computed values above 32 MiB | 40001, 0A000, 40001 and 53200 | **New errors,** as the cost of fixes for repeated values, wrong writes and unbounded memory |
+| `backup.md`: unchecked pages; `clients.md` and `triggers.md`: locks in triggers; `stored-functions.md`: domains of record fields | An exit status of 1; fewer exceptions | Stricter |
+
+**Expected failures.** Each test that `known-issues.md` names exists and is strict, and each expected failure has a row.
+Those that need `REDOGUARD_PREVIOUS_BINARY` or `REDOGUARD_DEVELOPMENT_BINARY` are skipped in CI. `test_decoder_needs_less_memory_than_a_large_transaction` measures `redo dump`, not the storage process that its row names.
