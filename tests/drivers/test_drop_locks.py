@@ -1,4 +1,6 @@
-"""DROP waits only for the row locks of the tables that it changes."""
+"""DROP waits only for the row locks of the tables that it changes, or that a dropped view reads."""
+
+import contextlib
 
 import psycopg
 import pytest
@@ -41,3 +43,34 @@ def test_cascade_waits_for_the_locks_of_a_dependent_table(shared_cluster: Cluste
         owner.execute("DROP DOMAIN amount CASCADE")
         assert owner.execute("SELECT * FROM dependent").fetchall() == [(1,)]
         owner.execute("DROP TABLE dependent")
+
+
+def test_drop_of_a_view_waits_for_the_locks_taken_through_it(shared_cluster: Cluster) -> None:
+    with shared_cluster.connect("a.2") as holder, shared_cluster.connect("a.3") as owner:
+        owner.execute(
+            "CREATE TABLE jobs (id int); INSERT INTO jobs VALUES (1);"
+            "CREATE VIEW inner_view AS SELECT * FROM jobs; CREATE VIEW outer_view AS SELECT * FROM inner_view"
+        )
+        try:
+            with holder.transaction():
+                holder.execute("SELECT * FROM outer_view FOR UPDATE")
+                with pytest.raises(psycopg.errors.LockNotAvailable):
+                    owner.execute("SET LOCAL lock_timeout = 1; DROP VIEW outer_view")
+                holder.execute("UPDATE jobs SET id = 2")
+        finally:
+            owner.execute("DROP TABLE jobs CASCADE")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.errors.SerializationFailure, reason="nextval takes no lock on its sequence"
+)
+def test_lock_holder_commits_beside_the_drop_of_its_sequence(shared_cluster: Cluster) -> None:
+    with shared_cluster.connect("a.2") as holder, shared_cluster.connect("a.3") as owner:
+        owner.execute("CREATE TABLE tickets (id int); INSERT INTO tickets VALUES (0); CREATE SEQUENCE ids")
+        try:
+            with holder.transaction():
+                holder.execute("UPDATE tickets SET id = nextval('ids') RETURNING id")
+                with contextlib.suppress(psycopg.errors.LockNotAvailable):
+                    owner.execute("SET LOCAL lock_timeout = 1; DROP SEQUENCE ids")
+        finally:
+            owner.execute("DROP TABLE tickets; DROP SEQUENCE IF EXISTS ids")

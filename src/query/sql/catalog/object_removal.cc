@@ -39,6 +39,7 @@ class ObjectRemoval {
     while (std::ranges::count_if(
                objects, [this](const CatalogObject& object) { return add_if_dependent(object); }) > 0)
       continue;
+    lock_tables_of_dropped_views(objects);
     for (const CatalogObject& object : objects) {
       if (object.name.kind == ObjectKind::kFunction && std::ranges::count(names, object.name) == 0)
         check_dependent_overloads(object);
@@ -128,6 +129,23 @@ class ObjectRemoval {
     if (dropped == dependencies.end() || !add_name(object.name)) return false;
     require_cascade(get_kind_name(kind), object.name.name.name, *dropped);
     return true;
+  }
+
+  // A transaction that has locked rows through such a view could not commit after its removal. A schema
+  // statement locks each table whose row it reads by key.
+  void lock_tables_of_dropped_views(const std::vector<CatalogObject>& objects) {
+    std::vector<ObjectName> names;
+    for (const CatalogObject& object : objects) {
+      if (is_dropped(object.name)) names.push_back(object.name);
+    }
+    for (std::set<QualifiedName> visited_views; !names.empty();) {
+      const ObjectName name = std::move(names.back());
+      names.pop_back();
+      if (name.kind == ObjectKind::kTable) std::ignore = find_table_record(store_, name.name.get_key());
+      if (name.kind != ObjectKind::kView || !visited_views.insert(name.name).second) continue;
+      if (const std::optional<CatalogObject> view = statement_.catalog.find_object(name.kind, name.name))
+        names.insert(names.end(), view->dependencies.begin(), view->dependencies.end());
+    }
   }
 
   // All overloads of `function` are one object, so CASCADE can drop only all of them.
