@@ -26,6 +26,7 @@ Only the instance's own lease counts now.
 **Wrong advice.** A tester, a model, found two mistakes in the command that `status` named. It chose a standby beside a restarted primary, which the command refuses while the primary runs.
 And it skipped a synchronous standby without a running instance, so the advised promotion of the distant site dropped commits. The choice now depends only on the disks,
 and a primary with an old or empty disk is among the sites to switch off. The two `StatusAdvises` tests cover them.
+Its third find was a new synchronous standby before its barrier, whose promotion dropped commits of the replaced one (`IsAdvisedUntilItsSuccessorHasPassedTheBarrier`).
 
 **Cost.** After the loss of etcd together with the primary or its synchronous standby, or with any site while commits wait for no standby, the cluster stays closed until that site returns or the operator forces a promotion.
 `history` then reports a possible loss, and sequences jump: the tester saw a `serial` column continue at 1,644,167,168. A site with 0.7.0 still fills the store without evidence.

@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "cluster/control/protection_terms.h"
+
 namespace redoguard {
 namespace {
 
@@ -84,6 +86,25 @@ std::optional<LossStart> find_branch_loss(const PromotionEvidence& evidence, con
   const EpochRecord epoch = begin_epoch(next, evidence.sites, evidence.statuses).history.back();
   if (epoch.complete_scn >= status->get_watermark()) return std::nullopt;
   return LossStart{epoch.complete_scn, epoch.complete_time};
+}
+
+std::string select_advised_site(const ClusterRecord& record, const SiteStatuses& statuses) {
+  const auto get_rank = [&](const auto& entry) {
+    const auto& [site, status] = entry;
+    const bool has_copy = !status.is_empty() && !status.is_foreign_to(record);
+    const bool is_disk_current = has_copy && check_disk_current(record, site, statuses);
+    const bool is_intact_primary =
+        site == record.configuration.primary_site && (is_disk_current || status.is_open_primary_of(record));
+    const bool has_protected_commits = has_copy && has_passed_barrier(record.configuration, site, status);
+    // Until its successor has passed the barrier, no later commit is acknowledged.
+    const bool is_replaced_standby = record.configuration.requires_standby() && status.is_verified() &&
+                                     site != record.configuration.synchronous_site &&
+                                     is_live_standby(record, site);
+    return std::tuple(has_copy, is_intact_primary, status.is_in_epoch_of(record),
+                      has_protected_commits && status.is_verified(), is_replaced_standby, is_disk_current,
+                      has_protected_commits, has_copy ? status.get_watermark() : Scn{});
+  };
+  return std::ranges::max_element(statuses, {}, get_rank)->first;
 }
 
 tl::unexpected<Error> add_promotion_advice(const PromotionEvidence& evidence, const std::string& site,

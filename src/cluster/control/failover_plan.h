@@ -24,6 +24,9 @@ struct PromotionEvidence {
 // its watermark does not cover.
 [[nodiscard]] std::optional<LossStart> find_branch_loss(const PromotionEvidence& evidence,
                                                         const std::string& site);
+// The site whose forced promotion loses no commit if `record` is current, or else loses least. Only the disks
+// decide, because the operator can start the instances of a site. `statuses` must not be empty.
+[[nodiscard]] std::string select_advised_site(const ClusterRecord& record, const SiteStatuses& statuses);
 // Adds the command that opens `site` without the evidence that `error` names.
 [[nodiscard]] tl::unexpected<Error> add_promotion_advice(const PromotionEvidence& evidence,
                                                          const std::string& site, const Error& error);

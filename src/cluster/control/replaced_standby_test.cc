@@ -1,5 +1,6 @@
 // Forced promotions of a site for which commits waited earlier.
 
+#include "cluster/control/failover_plan.h"
 #include "cluster/control/kept_file.h"
 #include "cluster/control/test_roles.h"
 
@@ -27,6 +28,16 @@ TEST_F(ReplacedStandbyTest, KeepsTheCommitsThatItProtectedInTheCurrentEpoch) {
   store_record(*plan_protection_change(record_, sites_, ProtectionMode::kMaximumProtection, "c"));
   promote_site("b", {true});
   EXPECT_EQ(record_.configuration.cuts.back().kept, statuses_["b"].get_durable_vector());
+}
+
+TEST_F(ReplacedStandbyTest, IsAdvisedUntilItsSuccessorHasPassedTheBarrier) {
+  store_record(*plan_protection_change(record_, sites_, ProtectionMode::kMaximumProtection, "c"));
+  statuses_.erase("a");
+  set_tails("c", 13, 14);
+  EXPECT_EQ(select_advised_site(record_, statuses_), "b");
+  adopt_record("c");
+  set_tails("c", 20, 20);
+  EXPECT_EQ(select_advised_site(record_, statuses_), "c");
 }
 
 TEST_F(ReplacedStandbyTest, LosesExactlyATailAfterTheBarrierOfALaterTerm) {

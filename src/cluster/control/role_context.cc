@@ -1,33 +1,12 @@
 #include "cluster/control/role_context.h"
 
 #include "cluster/control/branch_rules.h"
+#include "cluster/control/failover_plan.h"
 #include "cluster/control/messages.h"
-#include "cluster/control/role_rules.h"
 #include "common/base/mutation.h"
 #include "common/protocol/early_shipping_messages.h"
 
 namespace redoguard {
-namespace {
-
-// The site whose forced promotion loses no commit if inputs.record is current, or else loses least. Only the
-// disks decide, because the operator can start the instances of a site.
-std::string select_advised_site(const RoleInputs& inputs) {
-  const ClusterRecord& record = inputs.record;
-  const auto get_rank = [&](const auto& entry) {
-    const auto& [site, status] = entry;
-    const bool has_copy = !status.is_empty() && !status.is_foreign_to(record);
-    const bool is_disk_current = has_copy && check_disk_current(record, site, inputs.statuses);
-    const bool is_intact_primary =
-        site == record.configuration.primary_site && (is_disk_current || status.is_open_primary_of(record));
-    const bool has_protected_commits = has_copy && has_passed_barrier(record.configuration, site, status);
-    return std::tuple(has_copy, is_intact_primary, status.is_in_epoch_of(record),
-                      has_protected_commits && status.is_verified(), is_disk_current, has_protected_commits,
-                      has_copy ? status.get_watermark() : Scn{});
-  };
-  return std::ranges::max_element(inputs.statuses, {}, get_rank)->first;
-}
-
-}  // namespace
 
 bool RoleContext::is_stored(const ClusterRecord& record) const {
   const std::optional<ClusterRecord>& stored = observer.get_snapshot().record;
@@ -52,7 +31,7 @@ Result<> RoleContext::check_empty_store_writable(const RoleInputs& inputs) const
     return make_error(ErrorCode::kUnavailable, "the other sites have not been polled yet");
   const std::vector<std::string> missing_sites = list_unreachable_sites(identity.sites, inputs.statuses);
   if (missing_sites.empty()) return {};
-  const std::string target = select_advised_site(inputs);
+  const std::string target = select_advised_site(record, inputs.statuses);
   // A detached promotion of another site needs the statement that the primary is off.
   SiteStatuses running_sites = inputs.statuses;
   if (target != record.configuration.primary_site) running_sites.erase(record.configuration.primary_site);
