@@ -9,6 +9,7 @@ import psycopg
 import pytest
 
 from faults.disk_images import save_image, write_bulk_redo
+from faults.site_damage import wait_for_checkpoints
 from harness import wait_until
 
 FREQUENT_CHECKPOINTS = {"checkpoint_interval": "500ms"}
@@ -210,3 +211,31 @@ def test_seed_keeps_a_site_on_which_the_database_does_not_fit(start_cluster, vol
     cluster.run_dev("start", "c.1")
     wait_until(lambda: cluster.get_status()["sites"]["c"]["free_disk_bytes"] > 2**30, "the free space")
     cluster.run_command("seed", "c", "--discard-data")
+
+
+class SiteErased(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=SiteErased, reason="see docs/known-issues.md")
+def test_seed_keeps_a_site_on_which_the_segments_of_deleted_values_do_not_fit(start_cluster, volume):
+    cluster = start_cluster(instance_count=1, settings=FREQUENT_CHECKPOINTS)
+    volume.move_storage(cluster, "c.storage")
+    cluster.wait_for_primary("a")
+    cluster.run_dev("kill", "c.1")
+    volume.fill_space()
+    with cluster.connect("a.1") as connection, cluster.connect("a.1") as reader:
+        connection.execute("CREATE TABLE archive (content text)")
+        for _ in range(800):
+            connection.execute("INSERT INTO archive VALUES (%s)", [os.urandom(400_000).hex()])
+        # Its snapshot delays the deletion of the segments.
+        reader.execute("BEGIN READ ONLY; SELECT count(*) FROM archive")
+        connection.execute("DELETE FROM archive")
+        wait_for_checkpoints(cluster, "a", "a")
+        filler = volume.mount_point / "filler"
+        os.truncate(filler, filler.stat().st_size - 160 * 2**20)
+        wait_until(lambda: cluster.get_status()["sites"]["c"]["free_disk_bytes"] > 2**27, "the free space")
+        result = cluster.run_command("seed", "c", "--discard-data", "--timeout", "10s", check=False)
+        if "no space" in result.stderr:
+            assert cluster.get_status()["sites"]["c"]["role"] == "empty"
+            raise SiteErased(result.stderr)
