@@ -10,4 +10,5 @@ In 3 of the 8, payments also waited for 13 to 34 s. In the one that was traced, 
 
 **Not tried.** `SocketNetwork` could let the next connection to the same service adopt a cancelled setup, which has carried no message. A setup that a cut has interrupted would then delay the recovery by up to 10 s, so it needs a sign of progress.
 
-**Test.** None. The simulator has no handshakes.
+**Test.** `InstanceJoinsAlthoughEachHandshakeOutlastsAProbe` is expected to fail. It delays each new connection from the restarted instance to the member by 2.5 s, and the instance joins only when that ends.
+It shows that cause, but not the waiting payments: a simulated handshake takes no CPU time.

@@ -20,4 +20,11 @@ The plan still assumes `relocation_rate`, which a scan cannot reach with a round
 a server always has 8,192. The test now uses the server's limits, with the same workload and assertion. Twelve seeds pass, 10 and 12 among them, and 3 of 3 fail without the fix.
 
 **Still failing with rare seeds.** Seeds 288 and 303 of about 340 failed. In both, steps of one scan took up to 100 and 220 ms while the client kept committing, so its redo exceeded the copies.
-Why those steps are slow was not determined. A variant of the test that left out the time between two scans failed in the same way, and was dropped.
+A variant of the test that left out the time between two scans failed in the same way, and was dropped. A trace of each step later showed two causes, both in the simulation's settings:
+
+| Seed | Cause |
+|---|---|
+| 303 | The test's reference horizon of 4,096 SCNs lasts 500 ms, so one step of the idle clock exceeds it. A batch in flight was refused with `kValuesExpired`, and the collector waited for its next interval. A server's horizon lasts 28 s |
+| 288 | No step failed. Like 303, the seed stalls one loop iteration in 100 for up to 20 ms, and the scan sleeps again for as long as a selection took. The seed passes without those stalls, which also changes its other draws |
+
+Neither the product nor the test was changed.

@@ -198,6 +198,8 @@ std::unique_ptr<Connection> Network::open_connection(SimulatedLoop& loop, const 
   stream->address = address;
   stream->endpoints = {Endpoint{client, &get_link(client, server), &loop},
                        Endpoint{server, &get_link(server, client)}};
+  Endpoint& sender = stream->endpoints[kClient];
+  sender.stall_end_time = scheduler_.get_time() + sender.link->setup_delay;
   if (streams_.size() > 2 * live_stream_count_ + 64) live_stream_count_ = list_streams().size();
   streams_.push_back(stream);
   transmit_packet(stream, kClient, {Packet::Kind::kOpen});

@@ -35,6 +35,7 @@ struct Link {
   uint32_t cut_count = 0;          // While positive, messages wait, as they do in a TCP stream.
   std::set<Service> cut_services;  // Likewise for the connections to these services.
   std::shared_ptr<Bottleneck> bottleneck;
+  Duration setup_delay{};  // A new connection delivers nothing for this long, as during a slow TLS handshake.
 };
 
 // Ordered, reliable streams between simulated loops.

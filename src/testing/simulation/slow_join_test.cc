@@ -37,5 +37,27 @@ TEST_P(SlowJoinTest, CommitsContinueWhileAJoiningInstanceConnects) {
 INSTANTIATE_TEST_SUITE_P(Services, SlowJoinTest,
                          testing::Values(Service::kLog, Service::kWriter, Service::kApplier));
 
+// The timeout of each probe closes its connection before the handshake has ended.
+TEST(SlowHandshakeTest, InstanceJoinsAlthoughEachHandshakeOutlastsAProbe) {
+  check_scenario_with_expected_failure(
+      [](Scenario& scenario) {
+        constexpr Duration kHandshakeDuration = failure_timing::kInstanceReconnectTimeout + 500ms;
+        Network& network = scenario.environment.get_network();
+        scenario.workload.stop_clients();
+        network.get_link(kJoiner, kMember).setup_delay = kHandshakeDuration;
+        restart_joiner(scenario);
+        const auto has_joined = [&] {
+          return scenario.workload.get_access_mode(kJoiner) == AccessMode::kReadWrite;
+        };
+        const bool has_joined_in_time =
+            scenario.environment.get_scheduler().run_until(has_joined, 6 * kHandshakeDuration);
+        network.get_link(kJoiner, kMember).setup_delay = {};
+        if (has_joined_in_time) return;
+        ASSERT_TRUE(scenario.environment.get_scheduler().run_until(has_joined, 2 * kHandshakeDuration));
+        throw Violation("{}the instance joined only with fast handshakes", kExpectedFailurePrefix);
+      },
+      {.adjust_settings = use_two_instances});
+}
+
 }  // namespace
 }  // namespace redoguard

@@ -1,5 +1,6 @@
 // Processes, and single threads that observe others, which run only in rare time slices.
 
+#include "testing/simulation/expected_failure.h"
 #include "testing/simulation/test_scenario.h"
 
 namespace redoguard {
@@ -24,20 +25,20 @@ void PrintTo(const StarvationTarget& target, std::ostream* stream) {
 struct PaymentCounts {
   int submitted_count = 0;
   int answered_count = 0;
-  int completed_count = 0;  // Committed, or rolled back by their program.
+  std::vector<Duration> completion_times;  // Of those that committed, or that their program rolled back.
 };
 
 // Each process of `target` alternates between `pause` and one time slice, in a phase of its own. Meanwhile
 // all instances of site a submit payments. Returns when the last pause has ended.
 std::shared_ptr<PaymentCounts> starve_target(Scenario& scenario, const StarvationTarget& target,
-                                             Duration pause) {
+                                             Duration pause, Duration duration = kStarvationDuration) {
   constexpr Duration kPaymentInterval = 200ms;
   Scheduler& scheduler = scenario.environment.get_scheduler();
-  const Duration end_time = scheduler.get_time() + kStarvationDuration;
+  const Duration end_time = scheduler.get_time() + duration;
   for (const std::string& site : scenario.cluster.list_sites()) {
     for (const Host& host : scenario.cluster.list_processes(site)) {
       if (!host.get_name().starts_with(target.host_prefix)) continue;
-      for (Duration delay = scheduler.draw_duration(0s, pause); delay < kStarvationDuration;
+      for (Duration delay = scheduler.draw_duration(0s, pause); delay < duration;
            delay += pause + kTimeSlice) {
         scheduler.schedule_after(delay, [&scenario, &scheduler, target, host, pause, end_time] {
           for (SimulatedLoop& loop : scenario.cluster.get_node(host).process->get_loops()) {
@@ -49,9 +50,10 @@ std::shared_ptr<PaymentCounts> starve_target(Scenario& scenario, const Starvatio
     }
   }
   auto counts = std::make_shared<PaymentCounts>();
-  const auto record_answer = [counts](const CommitAttempt& attempt) {
+  const auto record_answer = [counts, &scheduler](const CommitAttempt& attempt) {
     ++counts->answered_count;
-    if (attempt.outcome <= CommitOutcome::kRolledBack) ++counts->completed_count;
+    if (attempt.outcome <= CommitOutcome::kRolledBack)
+      counts->completion_times.push_back(scheduler.get_time());
   };
   while (scheduler.get_time() < end_time) {
     for (const Host& host : scenario.cluster.list_instances("a")) {
@@ -114,7 +116,33 @@ TEST(StarvationTest, StarvedReceiverDelaysCommitsButRefusesNone) {
                             scenario.cluster.get_node({"b", {1}}).instance->get_view()->applier.instance};
         const auto counts = starve_target(scenario, {receiver.get_name()}, 250ms);
         expect_recovery(scenario, *counts);
-        EXPECT_EQ(counts->completed_count, counts->submitted_count);
+        EXPECT_EQ(std::ssize(counts->completion_times), counts->submitted_count);
+      },
+      {.adjust_settings = use_three_instances});
+}
+
+// Each process and the store get a thirtieth of a core.
+TEST(StarvationTest, CommitsContinueWhileTheStoreIsStarvedToo) {
+  check_scenario_with_expected_failure(
+      [](Scenario& scenario) {
+        constexpr Duration kPause = 29 * kTimeSlice;
+        constexpr Duration kDuration = 12s;
+        Scheduler& scheduler = scenario.environment.get_scheduler();
+        MemoryStore& store = scenario.cluster.get_store();
+        store.disable_anomalies();
+        scenario.workload.stop_clients();
+        scenario.run_for(1s);
+        for (Duration delay{}; delay + kPause < kDuration; delay += kPause + kTimeSlice)
+          scheduler.schedule_after(delay, [&store, kPause] { store.start_outage(kPause); });
+        Duration previous_time = scheduler.get_time();
+        const auto counts = starve_target(scenario, {}, kPause, kDuration);
+        Duration max_gap{};
+        for (const Duration time : counts->completion_times)
+          max_gap = std::max(max_gap, time - std::exchange(previous_time, time));
+        max_gap = std::max(max_gap, scheduler.get_time() - previous_time);
+        expect_recovery(scenario, *counts);
+        // A payment passes fewer than eight processes, each of which may delay it by one pause.
+        if (!testing::Test::HasFailure()) check_known_commit_gap(max_gap, 8 * kPause);
       },
       {.adjust_settings = use_three_instances});
 }
