@@ -11,8 +11,9 @@
 With the busy loops already running, `dev up` did not end within 120 s in 3 of 3 runs. The write leases kept expiring in the one whose logs were read.
 
 **Cause of the evictions**, by reading. A starved etcd answers some instances in time and others not, which looks like a failed link of the coordinator. In one run, instances 1, 2 and 3 were evicted within 120 ms:
-`HealthArbiter` does not restart `coordinator_detector_` after an eviction, so the next coordinator gets no time of its own.
+`HealthArbiter` did not restart `coordinator_detector_` after an eviction, so the next coordinator got no time of its own.
 
-**Not tried.** Restarting that detector would stop the series, and cost 2 s for each further coordinator that has really lost etcd.
+**Fixed: the series.** The detector now restarts, which costs 2 s for each further coordinator that has really lost etcd. `SuccessorOfAnEvictedCoordinatorGetsItsOwnTimeout` failed before.
+On real processes with two instances cut off from etcd, the evictions were 58 ms apart before, and 2.0 s apart after.
 
-**Test.** None. `StarvationSweepTest` does not starve etcd.
+**Open.** The first eviction, and the pause of the commits. `CommitsContinueWhileTheStoreIsStarvedToo` is expected to fail: every process and the store run for 20 ms in each 600 ms, and the write leases keep expiring. It does not show an eviction.

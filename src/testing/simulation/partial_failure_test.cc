@@ -363,6 +363,28 @@ TEST(PartialFailureTest, StandbyTakesOverAlthoughItsFirstInstanceCannotReachTheS
       {.adjust_settings = use_three_instances});
 }
 
+TEST(PartialFailureTest, SuccessorOfAnEvictedCoordinatorGetsItsOwnTimeout) {
+  check_scenario(
+      [](Scenario& scenario) {
+        scenario.cluster.get_store().disable_anomalies();
+        scenario.workload.stop_clients();
+        const MembershipObserver membership(scenario, "b");
+        const Host coordinator{"b", {1}};
+        const Host successor{"b", {2}};
+        for (const Host& host : {coordinator, successor})
+          change_store_links(scenario, host, &Network::cut_link);
+        scenario.environment.get_scheduler().run_until([&] { return membership.get_change_count() > 0; }, 8s);
+        scenario.run_for(failure_timing::kCoordinatorOutageTimeout / 4);
+        change_store_links(scenario, successor, &Network::heal_link);
+        scenario.run_for(failure_timing::kCoordinatorOutageTimeout);
+        membership.expect_change_count(1);
+        change_store_links(scenario, coordinator, &Network::heal_link);
+      },
+      {.adjust_settings = [](ClusterSettings& settings) {
+        settings.sites = {{"a", 1}, {"b", 3}, {"c", 1}};
+      }});
+}
+
 TEST(PartialFailureTest, InstanceWithoutTheStoreReplacesAStalledReceiver) {
   check_scenario(
       [](Scenario& scenario) {

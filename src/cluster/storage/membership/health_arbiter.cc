@@ -114,6 +114,7 @@ std::optional<HealthArbiter::Eviction> HealthArbiter::choose_eviction(TimePoint 
     eviction = {*disconnected, "its link to another member has failed"};
   } else if (coordinator_detector_.has_failed()) {
     eviction = {view_.members.front().instance, "it coordinates the site, but cannot reach etcd"};
+    coordinator_detector_.record_progress(now);
   } else if (blocking_member != view_.members.end() &&
              (commit_detector_.has_failed() || now < immediate_replacement_deadline_)) {
     eviction = {blocking_member->instance, "it cannot commit, and cannot reach an instance that can"};
