@@ -33,7 +33,7 @@ uint64_t SendWindow::get_chunk_size() const {
 bool SendWindow::record_send(TimePoint now, uint64_t size) {
   sent_size_ += size;
   in_flight_size_ += size;
-  chunks_.push_back({sent_size_, now, std::min(in_flight_size_, size_)});
+  chunks_.push_back({sent_size_, now, std::min(in_flight_size_, size_), sent_size_ - size < repetition_end_});
   if (drain_ && drain_->chunk_count++ == 0) base_round_trip_ = Duration::max();
   return drain_ || 2 * in_flight_size_ > size_;
 }
@@ -44,7 +44,9 @@ void SendWindow::record_delivery(TimePoint now, uint64_t in_flight_size) {
   for (; !chunks_.empty() && chunks_.front().end + in_flight_size <= sent_size_; chunks_.pop_front())
     newest = chunks_.front();
   if (!newest) return;
-  record_round_trip(now - newest->time);
+  // The acknowledgement of an earlier copy would make every later round trip look like a queue.
+  if (!newest->may_be_repeated || drain_) record_round_trip(now - newest->time);
+  if (base_round_trip_ == Duration::max()) return;
   if (!drain_) return add_sample(now, *newest);
   if (drain_->chunk_count < kMeasuringChunkCount) return;
   size_ = compute_window_size(drain_->rate, get_target_round_trip());
@@ -56,6 +58,8 @@ void SendWindow::record_delivery(TimePoint now, uint64_t in_flight_size) {
 }
 
 void SendWindow::discard_samples(uint64_t in_flight_size) {
+  const uint64_t discarded_size = in_flight_size_ - std::min(in_flight_size_, in_flight_size);
+  repetition_end_ = std::max(repetition_end_, sent_size_ + discarded_size);
   in_flight_size_ = in_flight_size;
   chunks_.clear();
   period_.reset();

@@ -39,6 +39,7 @@ class SendWindow {
     uint64_t end = 0;  // A value of sent_size_.
     TimePoint time;
     uint64_t in_flight_size = 0;  // Including this chunk.
+    bool may_be_repeated = false;
   };
   // The best samples since `start_time`. A queue delays every chunk; a stalled thread delays only some.
   struct Period {
@@ -59,6 +60,7 @@ class SendWindow {
   uint64_t size_ = kMebibyte;
   uint64_t sent_size_ = 0;
   uint64_t in_flight_size_ = 0;
+  uint64_t repetition_end_ = 0;  // Up to this sent_size_, an earlier copy of the bytes may still arrive.
   std::deque<SentChunk> chunks_;
   Duration base_round_trip_ = Duration::max();  // The minimum since the last drain.
   std::optional<TimePoint> drain_time_;

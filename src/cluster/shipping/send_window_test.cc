@@ -44,5 +44,16 @@ TEST_F(SendWindowTest, QueueAfterADrainCausesAnotherDrain) {
   EXPECT_TRUE(is_draining());
 }
 
+TEST_F(SendWindowTest, AcknowledgementOfAnEarlierCopyDoesNotStopTheGrowth) {
+  std::ignore = window_.record_send(now_, window_.get_chunk_size());
+  now_ += kLongRoundTrip - 1ms;
+  window_.discard_samples(0);
+  deliver_chunk(1ms);
+  const uint64_t initial_size = window_.get_size();
+  while (window_.get_chunk_size() != 0) std::ignore = window_.record_send(now_, window_.get_chunk_size());
+  window_.record_delivery(now_ + kLongRoundTrip, 0);
+  EXPECT_GE(window_.get_size(), 2 * initial_size);
+}
+
 }  // namespace
 }  // namespace redoguard
