@@ -51,3 +51,16 @@ A fixed limit for the followers: a distant site would always count as late.
 
 **Kept.** After 5 s in which all members report their status promptly but none serves a read, the leader still moves. The probes cannot distinguish that from a leader with slow links to its followers,
 which would otherwise stop commits for as long as its fault lasts.
+
+## A stalled disk can block the status
+
+The tester's script failed again in 3 of 16 rounds. The choice of the leader for idle leases was suspected, but the script's cluster has none.
+
+**Cause.** The rule assumed that a member with a stalled disk reports its status. On open connections to etcd 3.4.23, the status of at least one member waited for the end of 9 of 12 common stalls,
+probably because that member was committing its database. Members a and b mostly waited together. All three transfers in that run followed a probe that only c had answered, and a silent leader counted as late whatever the others did.
+
+**Fix.** The leader's status is no evidence if that of the prober's own member is late too, unless that member was absent before. Unlike the withdrawn rule, this ignores the distant follower, whose handshake alone can outlast the probe.
+`LateStatusOfTheOwnMemberTooMovesNoLeader` failed before.
+
+**Kept.** If only the leader's status waits, the probe equals that of a leader whose disk alone has stalled, and the leader moves. With the fix, that happened in 2 of 14 stalls, and none of the 3 that blocked only a and b moved the leader.
+A request that needs no disk, such as the list of members, would avoid it, but would also delay the transfer from a slow disk. It was not tried.

@@ -73,6 +73,25 @@ TEST_F(StoreMemberHealthTest, StallOfAllMembersMovesNoLeader) {
   }
 }
 
+TEST_F(StoreMemberHealthTest, LateStatusOfTheOwnMemberTooMovesNoLeader) {
+  for (const StoreMemberStatus& own_status : {StoreMemberStatus{"a"}, {"a", true, true, 250ms}}) {
+    add_probes(4, "");
+    EXPECT_EQ(select_leader(), "b");
+    health_.compare_round_trips({own_status, {"b"}, {"c", true, true, 40ms}});
+    health_.observe_downtime(700ms);
+    EXPECT_EQ(select_leader(), "");
+    health_.observe_downtime(0ms);
+  }
+}
+
+TEST_F(StoreMemberHealthTest, SilentLeaderMovesWhileTheOwnMemberIsAbsent) {
+  add_probes(4, "", "a");
+  EXPECT_EQ(select_leader(), "b");
+  health_.compare_round_trips({{"a"}, {"b"}, {"c", true, true, 40ms}});
+  health_.observe_downtime(700ms);
+  EXPECT_EQ(select_leader(), "c");
+}
+
 TEST_F(StoreMemberHealthTest, PromptReadThroughAnotherMemberConfirmsTheSuspicion) {
   EXPECT_EQ(select_leader(), "b");
   health_.observe_downtime(700ms);
