@@ -48,8 +48,10 @@ class ClusterObserver {
   void set_coordinator(bool is_coordinator);
   // Takes `record` if it descends from the newest one.
   void offer_record(const ClusterRecord& record);
-  // The operator has stated to this agent that a site or its storage is off.
+  // This agent has accepted the operator's statement that a site or its storage is off.
   void record_statement() { promotion_time_ = loop_.get_time(); }
+  // Until `deadline`, this agent may accept a statement with the evidence that it has collected so far.
+  void record_pending_statement(TimePoint deadline) { pending_statement_deadline_ = deadline; }
   // Also refreshes the snapshot. Returns whether the conditions held.
   Task<Result<bool>> execute_transaction(StoreTransaction transaction) {
     return execute_transaction(std::move(transaction), store_, settings_.store_timeout);
@@ -60,9 +62,12 @@ class ClusterObserver {
 
   [[nodiscard]] ConfigurationStore& get_store() const { return store_; }
   [[nodiscard]] const std::optional<ClusterRecord>& get_newest_record() const { return newest_record_; }
-  // For how long this process has run without a statement and without a pending promotion in its record.
+  // For how long this process has run without an accepted statement and without a pending promotion in its
+  // record. It is zero while a statement is pending.
   [[nodiscard]] Duration get_promotion_age() const {
-    return has_pending_promotion() ? Duration::zero() : loop_.get_time() - promotion_time_;
+    const TimePoint now = loop_.get_time();
+    return has_pending_promotion() || now <= pending_statement_deadline_ ? Duration::zero()
+                                                                         : now - promotion_time_;
   }
   [[nodiscard]] const StoreSnapshot& get_snapshot() const { return snapshot_; }
   [[nodiscard]] uint64_t get_storage_epoch_id() const { return storage_epoch_id_; }
@@ -118,6 +123,7 @@ class ClusterObserver {
   std::optional<TimePoint> renewal_time_;  // Of the last renewal seen since the store became continuous.
   TimePoint last_answer_time_;
   TimePoint promotion_time_;
+  TimePoint pending_statement_deadline_;
   // Answers are further apart than its timeout only if this process was paused.
   FailureDetector store_detector_{settings_.store_timeout + 4 * settings_.store_poll_interval, {}, {}};
   std::optional<TimePoint> first_outdated_read_time_;  // Of the consecutive reads that were ignored.

@@ -35,6 +35,10 @@ void add_unknown_records(RoleInputs& inputs, const StartFailover& request) {
   }
 }
 
+bool has_statement(const FailoverOptions& options) {
+  return !options.sites_off.empty() || !options.storage_off_sites.empty();
+}
+
 }  // namespace
 
 bool PromotionDriver::is_promoted(const RoleInputs& inputs, const FailoverOptions& options) const {
@@ -64,14 +68,16 @@ Result<ClusterRecord> PromotionDriver::plan_requested_failover(const RoleInputs&
                                                                const StartFailover& request) {
   // An answer from before the operator switched a site off must not contradict the operator.
   const TimePoint now = context_.loop.get_time();
-  const bool is_new_statement =
-      std::exchange(requested_sites_off_, request.options.sites_off) != request.options.sites_off;
+  const std::pair statement(request.options.sites_off, request.options.storage_off_sites);
+  const bool is_new_statement = std::exchange(requested_statement_, statement) != statement;
   if (is_new_statement || !last_request_time_ || now - *last_request_time_ > context_.settings.peer_timeout)
     first_request_time_ = now;
   last_request_time_ = now;
+  // A request until then continues the series, and its statement counts from first_request_time_.
+  if (has_statement(request.options))
+    context_.observer.record_pending_statement(now + context_.settings.peer_timeout);
   if (!context_.observer.are_peers_current() ||
-      ((!request.options.sites_off.empty() || !request.options.storage_off_sites.empty()) &&
-       !context_.observer.are_peers_polled_since(first_request_time_))) {
+      (has_statement(request.options) && !context_.observer.are_peers_polled_since(first_request_time_))) {
     return make_error(ErrorCode::kUnavailable, "the other sites have not been polled yet");
   }
   for (const ClusterRecord& record : request.unknown_records) {
@@ -100,10 +106,9 @@ Result<ClusterRecord> PromotionDriver::plan_requested_failover(const RoleInputs&
 }
 
 Task<StepResult> PromotionDriver::start_manual_failover(RoleInputs inputs, const StartFailover& request) {
-  if (!request.options.sites_off.empty() || !request.options.storage_off_sites.empty())
-    context_.observer.record_statement();
   add_unknown_records(inputs, request);
   if (is_promoted(inputs, request.options)) {
+    if (has_statement(request.options)) context_.observer.record_statement();
     confirmation_ = {request.promotion_id, request.fenced_sites, context_.loop.get_time()};
     co_return Duration::zero();
   }
@@ -112,6 +117,7 @@ Task<StepResult> PromotionDriver::start_manual_failover(RoleInputs inputs, const
     co_return Duration::zero();
   Result<ClusterRecord> next = plan_requested_failover(inputs, request);
   if (!next) co_return tl::unexpected(next.error());
+  if (has_statement(request.options)) context_.observer.record_statement();
   auto task = context_.commit_record(inputs, std::move(*next));
   co_return co_await task;
 }

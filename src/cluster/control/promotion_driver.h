@@ -72,7 +72,8 @@ class PromotionDriver {
   std::optional<TimePoint> eligible_time_;
   TimePoint first_request_time_;  // Of the current series of failover requests, which a command repeats.
   std::optional<TimePoint> last_request_time_;
-  std::vector<std::string> requested_sites_off_;  // In that series.
+  // The sites_off and storage_off_sites of that series.
+  std::pair<std::vector<std::string>, std::vector<std::string>> requested_statement_;
   std::optional<uint64_t> uncopied_promotion_id_;
   uint64_t fenced_promotion_id_ = 0;
   WallTime fenced_time_{};

@@ -1,5 +1,7 @@
 // The synchronous standby grants the write lease, and every promotion must end those grants.
 
+#include <gmock/gmock.h>
+
 #include "common/protocol/grant_messages.h"
 #include "testing/simulation/expected_failure.h"
 #include "testing/simulation/test_commands.h"
@@ -187,6 +189,28 @@ TEST(WriteGrantTest, RestartedStandbyGrantsWithoutTheStore) {
     scenario.cluster.stop_host({"a", {1}});
     scenario.cluster.start_host({"a", {1}});
     scenario.run_until_primary("a", 3s);
+  });
+}
+
+TEST(WriteGrantTest, RefusedStatementDoesNotPreventTheConfirmationOfARestartedStandby) {
+  check_scenario([](Scenario& scenario) {
+    scenario.workload.stop_clients();
+    settle_cluster(scenario);
+    scenario.cluster_operator.set_repair_percent(0);
+    scenario.cluster.get_store().start_outage(12s);
+    scenario.run_for(4s);
+    scenario.cluster.stop_host({"b"});
+    scenario.run_for(200ms);
+    FailoverOptions options = kForcedOptions;
+    options.storage_off_sites = {"b"};
+    const auto has_request = scenario.observe_message(StartFailover::kType);
+    EXPECT_THAT(
+        run_command(scenario, {.timeout = 2s}, &OperatorClient::promote_site, std::string("c"), options),
+        testing::StartsWith("failed: "));
+    EXPECT_TRUE(*has_request);
+    scenario.cluster.start_host({"b"});
+    EXPECT_TRUE(scenario.workload.wait_for_commit(2500ms));
+    scenario.cluster_operator.set_repair_percent(100);
   });
 }
 
