@@ -12,6 +12,15 @@ REMOVALS = {
     "drop": ("SELECT count(*) FROM pg_class", ["DROP SEQUENCE ids"]),
 }
 
+INSERT = "INSERT INTO items (amount) VALUES (1)"
+WRITES_WITHOUT_RETURNING = {
+    "duplicate key": INSERT,
+    "row count": f"{INSERT} ON CONFLICT DO NOTHING",
+    "other row": f"{INSERT} ON CONFLICT (id) DO UPDATE SET amount = 1",
+    "update": "UPDATE items SET amount = nextval('items_id_seq')",
+    "notice": "INSERT INTO events VALUES (1)",
+}
+
 
 @pytest.fixture(params=["a.1", "a.2"])
 def sessions(shared_cluster, request):
@@ -36,6 +45,38 @@ def test_old_snapshot_takes_no_value_of_a_removed_numbering(sessions, name):
         client.execute("SELECT nextval('ids') FROM generate_series(1, 200)")
 
 
+@pytest.mark.parametrize("name", WRITES_WITHOUT_RETURNING)
+def test_no_result_of_a_write_depends_on_a_removed_numbering(sessions, name):
+    client, administrator = sessions
+    administrator.execute(
+        """CREATE TABLE items (id serial PRIMARY KEY, amount int); CREATE TABLE events (amount int);
+        INSERT INTO items SELECT generate_series(1, 5), 0;
+        CREATE FUNCTION report_id() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN RAISE NOTICE '%', nextval('items_id_seq'); RETURN NEW; END $$;
+        CREATE TRIGGER report_id BEFORE INSERT ON events FOR EACH ROW EXECUTE FUNCTION report_id()"""
+    )
+    notices = []
+    client.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    client.execute("BEGIN; SELECT count(*) FROM items")
+    administrator.execute("SELECT setval('items_id_seq', 5)")
+    with pytest.raises(SerializationFailure):
+        client.execute(WRITES_WITHOUT_RETURNING[name])
+    assert notices == []
+
+
+@pytest.mark.parametrize("rollback", ["ROLLBACK TO attempt", "ROLLBACK"])
+def test_refused_value_changes_neither_currval_nor_lastval(sessions, rollback):
+    client, administrator = sessions
+    administrator.execute("CREATE SEQUENCE ids; CREATE SEQUENCE other_ids START 50")
+    client.execute("BEGIN; SELECT nextval('ids'); SELECT nextval('other_ids'); SAVEPOINT attempt")
+    administrator.execute("SELECT setval('ids', 1)")
+    with pytest.raises(SerializationFailure):
+        client.execute("SELECT nextval('ids')")
+    client.execute(rollback)
+    assert client.execute("SELECT currval('ids'), lastval()").fetchone() == (1, 50)
+
+
+@pytest.mark.xfail(strict=True, raises=SerializationFailure, reason="docs/known-issues.md")
 def test_inserts_without_returning_commit_beside_a_setval(sessions):
     client, administrator = sessions
     administrator.execute("CREATE TABLE items (id bigserial PRIMARY KEY, amount int)")

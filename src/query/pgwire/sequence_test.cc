@@ -110,9 +110,9 @@ TEST_F(SequenceTest, CommitReplacesOnlyUnreadValuesOfARemovedNumbering) {
   for (const std::string_view query :
        {"SELECT 1", "SELECT currval('items_id_seq')", "SELECT max(id) FROM items"}) {
     first_->run_query("BEGIN; INSERT INTO items (amount) VALUES (0)");
-    second_->run_query(fmt::format("SELECT setval('items_id_seq', {})", value += 1000));
     EXPECT_EQ(first_->run_query("INSERT INTO items (amount) SELECT generate_series(1, 300)"),
               "C(INSERT 0 300) Z(T)");
+    second_->run_query(fmt::format("SELECT setval('items_id_seq', {})", value += 1000));
     first_->run_query(query);
     EXPECT_EQ(first_->run_query("COMMIT"), query == "SELECT 1" ? "C(COMMIT) Z(I)" : "E(40001) Z(I)") << query;
   }

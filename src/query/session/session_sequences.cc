@@ -28,8 +28,14 @@ void check_reservation_result(const CommitResult& result) {
 }  // namespace
 
 int64_t SessionSequences::take_next_value(uint64_t sequence_id, ByteSpan sequence) {
+  return take_checked_value(sequence_id, sequence, [] {});
+}
+
+int64_t SessionSequences::take_checked_value(uint64_t sequence_id, ByteSpan sequence,
+                                             absl::FunctionRef<void()> check_value) {
   const std::optional<TakenValue> returned = take_returned_value(sequence_id, sequence);
   const TakenValue taken = returned ? *returned : allocate_value(sequence_id, sequence);
+  check_value();
   record_value(sequence_id, taken);
   return taken.value;
 }

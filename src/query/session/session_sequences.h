@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "query/program/sequence_offer.h"
 #include "query/session/sequence_allocator.h"
@@ -28,6 +29,8 @@ class SessionSequences final : public SequenceLender {
   [[nodiscard]] size_t mark_position() override { return position_ = history_.size(); }
   void return_values(size_t position) override;
 
+  // Like take_next_value. If `check_value` throws, the value is a gap, and currval and lastval are unchanged.
+  int64_t take_checked_value(uint64_t sequence_id, ByteSpan sequence, absl::FunctionRef<void()> check_value);
   // Gives the values that a rewind has returned, and that its repetition has not used, back to the instance.
   void release_returned_values();
   // The values that were taken before this call can no longer be returned. It is position 0.

@@ -630,12 +630,9 @@ int64_t SnapshotExecution::take_next_value(uint64_t sequence_id, ByteSpan sequen
   if (transaction_.state.is_read_only)
     sql::throw_error(sqlstate::kReadOnlyTransaction, "cannot execute nextval() in a read-only transaction");
   try {
-    const int64_t value = context_.sequences.take_next_value(sequence_id, sequence);
-    // The commit of a write replaces the values of a removed numbering, unless a result has shown them.
-    const bool reports_only_row_count = !plan_.returns_rows && plan_.kind >= sql::StatementKind::kInsert &&
-                                        plan_.kind <= sql::StatementKind::kCopyFrom;
-    if (!reports_only_row_count) transaction_.numbering_check.check_numbering(sequence_id, sequence);
-    return value;
+    // Also without RETURNING: errors, notices, row counts and later reads can depend on the value.
+    return context_.sequences.take_checked_value(
+        sequence_id, sequence, [&] { transaction_.numbering_check.check_numbering(sequence_id, sequence); });
   } catch (const sql::SqlError& error) {
     // A writer cannot repeat any other error of a reservation.
     is_accessing_setting_ = error.code != sqlstate::kSequenceGeneratorLimitExceeded;
