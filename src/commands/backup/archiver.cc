@@ -706,13 +706,6 @@ class Archiver {
     wait_for_claims();
     if (!base_damage_.empty())
       throw BackupError(ErrorCode::kCorruption, "{}; repeat the command with --full", base_damage_);
-    if (target_epoch_id_ == 0 || may_lack_commits()) {
-      throw BackupError(ErrorCode::kUnavailable,
-                        "acknowledged commits may be missing, because no reachable site {}; {}",
-                        target_epoch_id_ == 0 ? "is known to hold them all"
-                                              : "has confirmed that the newest ones are protected",
-                        describe_coverage(catalog_));
-    }
     if (unchecked_pages_id_ != 0 &&
         !are_unchecked_pages_confirmed_.value_or(can_confirm_unchecked_pages(state_, unchecked_pages_id_))) {
       throw BackupError(
@@ -721,6 +714,13 @@ class Archiver {
           "discard-page-scns and no reachable site has confirmed them; repeat the command when the "
           "primary can be its source; {}",
           describe_coverage(catalog_));
+    }
+    if (target_epoch_id_ == 0 || may_lack_commits()) {
+      throw BackupError(ErrorCode::kUnavailable,
+                        "acknowledged commits may be missing, because no reachable site {}; {}",
+                        target_epoch_id_ == 0 ? "is known to hold them all"
+                                              : "has confirmed that the newest ones are protected",
+                        describe_coverage(catalog_));
     }
     return fmt::format("{}, in {} MiB", describe_coverage(catalog_),
                        get_referenced_size(catalog_) / kMebibyte);
