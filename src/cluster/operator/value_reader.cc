@@ -44,7 +44,7 @@ SegmentParts take_intact_frames(SegmentParts& parts, const std::vector<EpochCut>
                                 const EpochScnRange& scn_range) {
   SegmentChecker checker;
   for (const auto& [position, bytes] : parts) {
-    if (!scn_range.excludes_any_frame(position, bytes.get_span()))
+    if (!scn_range.excludes_any_frame(position, bytes.get_span(), cuts))
       std::ignore = checker.check_bytes(position, bytes.get_span());
   }
   std::vector<StreamRange> ranges;
@@ -159,7 +159,7 @@ bool ValueReader::continue_frame_check(std::span<const SegmentPart> parts) {
   bool is_intact = true;
   for (const auto& [position, bytes] : parts)
     is_intact = checker_.check_bytes(position, bytes.get_span()) &&
-                !scn_range_.excludes_any_frame(position, bytes.get_span()) && is_intact;
+                !scn_range_.excludes_any_frame(position, bytes.get_span(), cuts_) && is_intact;
   const std::vector<IntactFrames>& frames = checker_.get_intact_frames();
   const auto first_new = std::ranges::partition_point(frames, [&](const IntactFrames& other) {
     return ValuePosition{other.range.stream, other.range.end} <= start;

@@ -134,38 +134,59 @@ TEST_F(CorruptionRepairTest, RepairsAndRefusesFramesOfADroppedHistory) {
 }
 
 // Both forks began epoch 2 at the same cut, and the dropped one has lower, equal or higher SCNs.
-class DroppedForkTest : public CorruptionRepairTest, public testing::WithParamInterface<uint64_t> {};
+class DroppedForkTest : public CorruptionRepairTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static constexpr uint64_t kStartScnMultiple = 10;
+
+  // Writes the frames of the dropped fork over the one of epoch 2, and returns their range.
+  StreamRange write_dropped_frames(bool has_epoch_ended) {
+    const EpochCut cut{{1}, {tails[0], tails[1]}};
+    Bytes dropped_frames;
+    StreamPosition dropped_end = tails[0];
+    dropped_end.scn = {GetParam() * kEpochScnGap};
+    for (int count = 0; count < 3; ++count) append_test_frame(dropped_frames, 0, dropped_end, 100, {2});
+    for (TestStandby* standby : {static_cast<TestStandby*>(this), &peer}) {
+      const Scn start_scn = begin_epoch(*standby, cut, kStartScnMultiple);
+      Bytes frame;
+      standby->tails[0].scn = {start_scn.value + 100};
+      append_test_frame(frame, 0, standby->tails[0], 14000, {2});
+      EXPECT_TRUE(standby->send_frames(frame));
+      standby->expected_frames += frame;
+      if (has_epoch_ended) begin_epoch(*standby, {{2}, {standby->tails[0], standby->tails[1]}}, 30);
+    }
+    site.scheduler.run_for(200ms);
+    write_bytes(kFirstContainer, cut.ends[0].offset.value, dropped_frames);
+    return {0, cut.ends[0].offset, dropped_end.offset};
+  }
+
+  static Scn begin_epoch(TestStandby& standby, const EpochCut& cut, uint64_t start_scn_multiple) {
+    SiteRecord record = standby.site.get_status().view.record;
+    record.configuration.epoch = {cut.epoch.value + 1};
+    record.configuration.cuts.push_back(cut);
+    record.configuration.version = start_scn_multiple * kEpochScnGap;
+    EXPECT_TRUE(standby.site.send_request(UpdateSiteRecord{record}));
+    standby.restart_and_open();
+    return record.configuration.get_start_scn();
+  }
+
+  void expect_repair(const StreamRange& range, bool is_known_issue) {
+    const std::vector<IntactFrames> frames = site.send_request(VerifySegments{range}).value().frames;
+    if (is_known_issue) {
+      ASSERT_FALSE(frames.empty()) << "the known issue is fixed";
+      GTEST_SKIP() << "expected failure: the frames of the dropped fork count as intact";
+    }
+    EXPECT_THAT(frames, testing::IsEmpty());
+    EXPECT_TRUE(site.read_stream(0) == expected_frames);
+    EXPECT_EQ(site.get_status().repair_count, 1);
+  }
+};
 
 TEST_P(DroppedForkTest, RepairsFramesWithTheNumberOfTheCurrentEpoch) {
-  const EpochCut cut{{1}, {tails[0], tails[1]}};
-  Bytes dropped_frames;
-  StreamPosition dropped_end = tails[0];
-  dropped_end.scn = {GetParam() * kEpochScnGap};
-  for (int count = 0; count < 3; ++count) append_test_frame(dropped_frames, 0, dropped_end, 100, {2});
-  for (TestStandby* standby : {static_cast<TestStandby*>(this), &peer}) {
-    SiteRecord record = standby->site.get_status().view.record;
-    record.configuration.epoch = {2};
-    record.configuration.cuts = {cut};
-    record.configuration.version = 10 * kEpochScnGap;
-    ASSERT_TRUE(standby->site.send_request(UpdateSiteRecord{record}));
-    standby->restart_and_open();
-    Bytes frame;
-    standby->tails[0].scn = {record.configuration.get_start_scn().value + 100};
-    append_test_frame(frame, 0, standby->tails[0], 14000, {2});
-    ASSERT_TRUE(standby->send_frames(frame));
-    standby->expected_frames += frame;
-  }
-  site.scheduler.run_for(200ms);
-  write_bytes(kFirstContainer, cut.ends[0].offset.value, dropped_frames);
-  const VerifySegments request{{0, cut.ends[0].offset, dropped_end.offset}};
-  const std::vector<IntactFrames> frames = site.send_request(request).value().frames;
-  if (GetParam() == 10) {
-    ASSERT_FALSE(frames.empty()) << "the known issue is fixed";
-    GTEST_SKIP() << "expected failure: frames of a fork with the same start SCN count as intact";
-  }
-  EXPECT_THAT(frames, testing::IsEmpty());
-  EXPECT_TRUE(site.read_stream(0) == expected_frames);
-  EXPECT_EQ(site.get_status().repair_count, 1);
+  expect_repair(write_dropped_frames(false), GetParam() == kStartScnMultiple);
+}
+
+TEST_P(DroppedForkTest, RepairsFramesWithTheNumberOfAnEndedEpoch) {
+  expect_repair(write_dropped_frames(true), GetParam() <= kStartScnMultiple);
 }
 
 INSTANTIATE_TEST_SUITE_P(StartScns, DroppedForkTest, testing::Values(2, 10, 20));

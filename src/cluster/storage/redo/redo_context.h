@@ -32,7 +32,7 @@ struct RedoContext {
     const ClusterConfiguration& configuration = view.record.configuration;
     return view.record.role >= SiteRole::kStandby &&
            (!is_kept_by_cuts(frame, configuration.cuts) ||
-            EpochScnRange(configuration, max_scn).excludes_frame(header));
+            EpochScnRange(configuration, max_scn).excludes_frame(header, configuration.cuts));
   }
 
   // Evaluates `function`, which verifies `size` bytes. A large range would delay appends and lease renewals,

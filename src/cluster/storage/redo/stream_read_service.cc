@@ -184,6 +184,7 @@ Task<Result<VerifiedSegments>> StreamReadService::execute_request(VerifySegments
   const StreamPosition tail_position = store_.get_stream(range.stream).get_tail();
   const RedoOffset tail = tail_position.offset;
   const EpochScnRange scn_range(context_.view.record.configuration, tail_position.scn);
+  const auto cuts = std::make_shared<const std::vector<EpochCut>>(context_.view.record.configuration.cuts);
   const RedoOffset limit = std::min(tail, RedoOffset{range.end.value + kMaxSegmentVerificationSize});
   ReadThrottle& throttle = context_.disk.get_read_throttle();
   const auto checker = std::make_shared<SegmentChecker>();
@@ -201,8 +202,8 @@ Task<Result<VerifiedSegments>> StreamReadService::execute_request(VerifySegments
     const SharedBytes bytes = co_await context_.segments.read_range(part.stream, part.start, size);
     throttle.finish_read(size);
     const Future<bool> check =
-        call_on_loop(context_.loop, page_disk_.get_loop(), [checker, part, bytes, scn_range] {
-          return !scn_range.excludes_any_frame({part.stream, part.start}, bytes.get_span()) &&
+        call_on_loop(context_.loop, page_disk_.get_loop(), [checker, part, bytes, scn_range, cuts] {
+          return !scn_range.excludes_any_frame({part.stream, part.start}, bytes.get_span(), *cuts) &&
                  checker->check_bytes({part.stream, part.start}, bytes.get_span());
         });
     co_await check;
