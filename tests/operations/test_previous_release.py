@@ -236,6 +236,15 @@ def test_functions_keep_their_meaning_or_fail(output_directory, monkeypatch):
 
 
 @pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+@pytest.mark.parametrize("expression", ["substring('12', U&'2', '1')", "('2'::jsonb)[0]::text"])
+def test_stored_function_keeps_its_result(output_directory, monkeypatch, expression):
+    function = f"CREATE FUNCTION get_digit() RETURNS text LANGUAGE sql AS $$SELECT {expression}$$"
+    with connect_after_upgrade(output_directory, monkeypatch, function) as connection:
+        assert connection.execute("SELECT get_digit()").fetchall() == [("2",)]
+
+
+@pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")
 def test_catalog_shows_the_meaning_of_stored_expressions(output_directory, monkeypatch):
     definitions = """
         CREATE DOMAIN bank_code AS text CHECK (substring(VALUE, '1', '4') = 'ICBC');
