@@ -12,7 +12,7 @@
 
 **Rejected.** Giving every unmarked definition the meaning of 0.7.0 needs no second binding, but earlier builds of 0.8.0 stored functions without a mark. For quoted positions that risk is accepted: a number as a pattern, with a digit as its escape, has no use.
 
-**Open.** The catalog cannot spell out the column names in a function's body, which is bound only when it runs. A check or generated column of a partitioned table keeps its subscript in the catalog, because `ATTACH PARTITION` has accepted equal texts of both releases, and a restore must attach them again.
+**Open.** The catalog cannot spell out the column names in a function's body, which is bound only when it runs. A check or generated column of a partitioned table keeps its subscript in the catalog [if the releases may be mixed](user-schema-held-cursors-and-dumped-checks.md), because `ATTACH PARTITION` has accepted equal texts of both releases, and a restore must attach them again.
 
 **Cost.** An unmarked statement with `jsonb_array_elements` in `FROM` is bound up to three times per plan. Functions get a `Since<7>` mark, which is stored only if the body names one of the two functions.
 

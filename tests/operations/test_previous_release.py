@@ -338,13 +338,42 @@ DUMPED_DEFINITIONS = {
 
 
 @pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-@pytest.mark.parametrize("kind", DUMPED_DEFINITIONS)
+@pytest.mark.parametrize(
+    "kind",
+    [
+        pytest.param(
+            "function",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md"),
+        ),
+        "partitioned table",
+    ],
+)
 def test_dumped_definition_keeps_its_meaning(output_directory, monkeypatch, kind):
     definition, catalog_query, query_template, expected_value = DUMPED_DEFINITIONS[kind]
     with connect_after_upgrade(output_directory, monkeypatch, definition) as connection:
         (text,) = connection.execute(catalog_query).fetchone()
         assert connection.execute(query_template.format(text)).fetchall() == [(expected_value,)]
+
+
+@pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")
+@pytest.mark.parametrize("has_new_partition", [False, True])
+def test_dumped_checks_can_be_attached_again(output_directory, monkeypatch, has_new_partition):
+    columns = "(id int, items jsonb CONSTRAINT valid CHECK (items[0] IS NOT NULL))"
+    definitions = f"""CREATE TABLE parent {columns} PARTITION BY RANGE (id);
+        CREATE TABLE old_partition PARTITION OF parent FOR VALUES FROM (0) TO (1)"""
+    with connect_after_upgrade(output_directory, monkeypatch, definitions) as connection:
+        if has_new_partition:
+            connection.execute(f"CREATE TABLE child {columns}")
+            connection.execute("ALTER TABLE parent ATTACH PARTITION child DEFAULT")
+        query = "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'valid'"
+        checks = connection.execute(f"{query} ORDER BY conrelid::regclass::text DESC").fetchall()
+        parent, *partitions = (f"(id int, items jsonb CONSTRAINT valid {check})" for (check,) in checks)
+        connection.execute(f"CREATE TABLE restored {parent} PARTITION BY RANGE (id)")
+        for index, partition in enumerate(partitions):
+            connection.execute(
+                f"CREATE TABLE restored_{index} {partition}; ALTER TABLE restored "
+                f"ATTACH PARTITION restored_{index} FOR VALUES FROM ({index}) TO ({index + 1})"
+            )
 
 
 @pytest.mark.skipif(not PREVIOUS_RELEASE.is_file(), reason="REDOGUARD_PREVIOUS_BINARY is not set")

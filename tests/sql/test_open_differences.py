@@ -24,10 +24,12 @@ CASES = {
         "ROLLBACK TO before_setval",
         "SELECT nextval('ids')",
     ],
-    "a cursor WITH HOLD computes its rows in the time zone of its start": [
-        "DECLARE times CURSOR WITH HOLD FOR SELECT (timestamptz '2020-01-01 00:00Z')::text",
-        "SET LOCAL TimeZone = 'Asia/Tokyo'",
-        "FETCH times",
+    "a cursor WITH HOLD keeps a function that is replaced before its commit": [
+        "CREATE FUNCTION get_rate() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'",
+        "DECLARE rates CURSOR WITH HOLD FOR SELECT get_rate()",
+        "DO $$ BEGIN CREATE OR REPLACE FUNCTION get_rate() RETURNS int LANGUAGE plpgsql "
+        "AS 'BEGIN RETURN 2; END'; END $$",
+        "FETCH rates",
     ],
     "a FOR loop that is left early takes sequence values for all rows": [
         "CREATE SEQUENCE ids",
@@ -88,12 +90,11 @@ def test_open_difference(comparison, name):
         raise DifferenceFound(comparison.differences)
 
 
-@pytest.mark.xfail(strict=True, raises=DifferenceFound, reason="the session looks for the schema only once")
-def test_user_schema_of_another_session_is_found(shared_cluster):
-    with shared_cluster.connect() as connection, shared_cluster.connect() as administrator:
-        connection.execute("CREATE ROLE late_owner SUPERUSER; SET ROLE late_owner")
-        administrator.execute("CREATE SCHEMA late_owner")
+@pytest.mark.xfail(strict=True, raises=DifferenceFound, reason="docs/known-issues.md")
+def test_user_schema_of_a_file_user_is_found(shared_cluster):
+    with shared_cluster.connect() as connection, connection.transaction(force_rollback=True):
+        user_name = connection.info.user
+        connection.execute(f'CREATE SCHEMA "{user_name}"')
         schema = connection.execute("SELECT current_schema()").fetchone()[0]
-        administrator.execute("DROP SCHEMA late_owner; DROP ROLE late_owner")
-    if schema != "late_owner":
+    if schema != user_name:
         raise DifferenceFound(f"current_schema={schema}")

@@ -36,7 +36,8 @@ struct HeldRows {
   }
 
   Bytes messages;
-  std::string time_zone_name;  // That of the timestamptz values in `messages`.
+  std::string time_zone_name;                        // That of the timestamptz values in `messages`.
+  std::optional<std::string> commit_time_zone_name;  // Set when the transaction of its DECLARE commits.
   size_t offset = 0;
   SessionMemory::Reservation memory;
   TimePoint transaction_start_time;  // Identifies the transaction whose rollback closes the cursor.

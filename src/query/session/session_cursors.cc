@@ -48,6 +48,18 @@ void append_converted_row(std::vector<sql::ResultColumn> columns, FormatCodes fo
   append_data_row(columns, formats, time_zone, values, output);
 }
 
+// PostgreSQL computes the rows of a cursor WITH HOLD at each fetch, and the remaining ones at the commit.
+void check_held_time_zone(const Portal& cursor, const std::string& current_name) {
+  const HeldRows& held = *cursor.held_rows;
+  const sql::Plan& plan = *cursor.prepared->plan;
+  if (held.offset < held.messages.size() &&
+      held.commit_time_zone_name.value_or(current_name) != held.time_zone_name &&
+      (plan.calls_stored_function || plan.body->converts_timestamptz)) {
+    sql::throw_unsupported(
+        "fetching from a query that may use the time zone, after a change of TimeZone before its commit,");
+  }
+}
+
 // Whether `node` has one scan, and no other condition that PostgreSQL could move into it.
 bool has_only_scan_conditions(const sql::PlanNode& node) {
   const auto& operation = node.operation;
@@ -308,6 +320,7 @@ void Session::fetch_from_cursor(const sql::Statement& statement, const Portal* p
   if (command.is_absolute && command.row_count <= cursor->position)
     sql::throw_error(sqlstate::kObjectNotInPrerequisiteState, "cursor can only scan forward");
   if (cursor->suspended_execution) prepare_next_fetch(*cursor);
+  if (cursor->held_rows) check_held_time_zone(*cursor, context_.variables.get_values().time_zone.name);
   uint64_t row_count = command.row_count - (command.is_absolute ? cursor->position : 0);
   if (command.selects_last_row) advance_cursor(*cursor, std::exchange(row_count, 1) - 1, std::nullopt);
   row_count = advance_cursor(*cursor, row_count, formats);

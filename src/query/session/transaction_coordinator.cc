@@ -234,9 +234,18 @@ bool TransactionCoordinator::should_postpone_commit() {
          context_.client.has_pipelined_request(group_.expects_request());
 }
 
+void TransactionCoordinator::commit_variables() {
+  for (const auto& entry : held_cursors) {
+    HeldRows& held = *entry.second->held_rows;
+    if (held.transaction_start_time == transaction.state.monotonic_start_time)
+      held.commit_time_zone_name = context_.variables.get_values().time_zone.name;
+  }
+  context_.variables.commit_changes();
+}
+
 void TransactionCoordinator::postpone_commit() {
   group_.postpone_commit(transaction.state.start_time, transaction.state.monotonic_start_time, gaps_.size());
-  context_.variables.commit_changes();
+  commit_variables();
   portals.clear_entries();
   transaction.state = {};
   transaction.snapshot.release_snapshot();
@@ -308,7 +317,7 @@ bool TransactionCoordinator::commit_without_write() {
     if (error) fail_round(std::move(*error), TransactionBlock::kIdle);
     if (!had_locks) return handle_lock_loss();
   }
-  context_.variables.commit_changes();
+  commit_variables();
   end_transaction(TransactionBlock::kIdle);
   return true;
 }
@@ -395,7 +404,7 @@ bool TransactionCoordinator::handle_program_output(ByteSpan program_output) {
     insert_results(header.result_count, decoder, read_scn);
     counters.commit_count += group_.get_postponed_count() + 1;
     group_.finish_group(true);
-    context_.variables.commit_changes();
+    commit_variables();
     end_transaction(TransactionBlock::kIdle);
     return true;
   }

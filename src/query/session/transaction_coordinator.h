@@ -212,6 +212,7 @@ class TransactionCoordinator {
   [[noreturn]] void fail_commit(std::atomic<uint64_t>& counter, sql::SqlError error);
   // Ends the transaction, with its savepoints.
   [[noreturn]] void fail_round(sql::SqlError error, TransactionBlock next_block);
+  void commit_variables();
   void end_transaction(TransactionBlock next_block);
 
   SessionContext& context_;

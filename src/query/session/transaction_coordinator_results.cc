@@ -150,7 +150,7 @@ void TransactionCoordinator::insert_results(size_t result_count, Decoder& result
     const bool is_explicit = gaps_[result_count].block == TransactionBlock::kExplicit;
     fail_round(std::move(*error), is_explicit ? TransactionBlock::kFailed : TransactionBlock::kIdle);
   }
-  context_.variables.commit_changes();
+  commit_variables();
   // Any other SQLSTATE would claim that nothing is committed.
   fail_commit(
       context_.environment.counters.unknown_commit_count,

@@ -135,4 +135,29 @@ FETCH 1 FROM times
 SET LOCAL TimeZone = 'Asia/Tokyo'
 unsupported: FETCH 1 FROM times
 ROLLBACK
+-- A cursor WITH HOLD converts its values in the time zone of each fetch before the commit, and then of the commit.
+CREATE TABLE moments AS SELECT timestamptz '2020-01-01 00:00Z' + step * interval '1 day' AS moment FROM generate_series(1, 3) step
+BEGIN
+DECLARE converted CURSOR WITH HOLD FOR SELECT moment::date FROM moments
+SET LOCAL TimeZone = 'Asia/Tokyo'
+unsupported: FETCH 1 FROM converted
+ROLLBACK
+BEGIN
+DECLARE converted CURSOR WITH HOLD FOR SELECT moment::text FROM moments
+DECLARE filtered CURSOR WITH HOLD FOR SELECT moment FROM moments WHERE moment < current_date - 1 AND date_trunc('day', moment) <> moment
+DECLARE unconverted CURSOR WITH HOLD FOR SELECT moment FROM moments WHERE moment > '2020-01-01' AND moment < now() ORDER BY 1
+SET LOCAL TimeZone = 'Asia/Tokyo'
+FETCH 1 FROM unconverted
+COMMIT
+FETCH ALL FROM unconverted
+unsupported: FETCH ALL FROM converted
+unsupported: FETCH ALL FROM filtered
+CLOSE ALL
+BEGIN
+SET LOCAL TimeZone = 'Asia/Tokyo'
+DECLARE converted CURSOR WITH HOLD FOR SELECT moment::text FROM moments ORDER BY 1
+COMMIT
+FETCH 1 FROM converted
+FETCH ALL FROM converted
+CLOSE ALL
 RESET TimeZone

@@ -161,11 +161,29 @@ bool is_parenthesized(std::string_view text) {
   });
 }
 
-bool is_check_or_generation(const TableDefinition& table, const StoredExpression& expression) {
-  return std::ranges::any_of(table.checks,
-                             [&](const auto& check) { return &check.condition == &expression; }) ||
-         std::ranges::any_of(table.columns,
-                             [&](const auto& column) { return &column.generation == &expression; });
+// The name by which ATTACH PARTITION finds `expression`. Empty unless it is a check or a generated column of
+// a partition or a partitioned table.
+std::string get_inherited_name(const TableDefinition& table, const StoredExpression& expression) {
+  if (!table.partition && !table.partition_key) return {};
+  for (const CheckDefinition& check : table.checks) {
+    if (&check.condition == &expression) return check.name;
+  }
+  for (const ColumnDefinition& column : table.columns) {
+    if (&column.generation == &expression) return column.name;
+  }
+  return {};
+}
+
+// Adds the inherited names whose text release 0.7.0 may have stored with another meaning.
+void add_current_rule_names(const TableDefinition& table, std::set<std::string>& names) {
+  const auto add_name = [&](const StoredExpression& expression) {
+    if (expression.text.find("jsonb_extract_path") != std::string::npos ||
+        (expression.uses_current_pattern_rules.value && may_have_previous_meaning(expression.text)))
+      names.insert(get_inherited_name(table, expression));
+  };
+  for (const CheckDefinition& check : table.checks) add_name(check.condition);
+  for (const ColumnDefinition& column : table.columns) add_name(column.generation);
+  names.erase("");
 }
 
 void rewrite_domain_expressions(CatalogObject& object) {
@@ -291,7 +309,12 @@ std::vector<SystemNamespace> SystemSchema::list_namespaces() {
 const std::deque<SystemTable>& SystemSchema::get_tables() {
   if (!std::exchange(is_loaded_, true)) {
     std::ignore = get_named_oids();  // Before the scan, which a second one would invalidate.
-    visit_tables(store_, [this](const TableRecord& record) { add_table(record); });
+    std::deque<TableRecord> records;
+    std::set<std::string> current_rule_names;
+    visit_tables(store_, [&](const TableRecord& record) {
+      add_current_rule_names(records.emplace_back(record).definition, current_rule_names);
+    });
+    for (; !records.empty(); records.pop_front()) add_table(std::move(records.front()), current_rule_names);
   }
   return tables_;
 }
@@ -302,7 +325,7 @@ SystemObject SystemSchema::find_object(int64_t oid) {
   return found == objects_.end() ? SystemObject() : found->second;
 }
 
-void SystemSchema::add_table(TableRecord record) {
+void SystemSchema::add_table(TableRecord record, const std::set<std::string>& current_rule_names) {
   std::optional<Table> columns;
   const auto rewrite_expression = [&](StoredExpression& expression, std::optional<size_t> column_index = {},
                                       ExpressionUse::Kind kind = ExpressionUse::kConversion) {
@@ -315,9 +338,8 @@ void SystemSchema::add_table(TableRecord record) {
     add_literal_offsets(expression, *columns, use);
     // ATTACH PARTITION accepts equal checks and generated columns of different releases, and must do so again
     // in a restored dump.
-    const TableDefinition& table = record.definition;
-    if ((table.partition || table.partition_key) && expression.text.find('[') != std::string::npos &&
-        is_check_or_generation(table, expression))
+    if (expression.text.find('[') != std::string::npos &&
+        current_rule_names.contains(get_inherited_name(record.definition, expression)))
       return;
     spell_out_stored_meaning(*columns, use, expression);
   };

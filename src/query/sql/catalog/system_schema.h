@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <set>
 
 #include "query/sql/catalog/oid_space.h"
 #include "query/sql/table/table.h"
@@ -119,7 +120,7 @@ class SystemSchema {
 
  private:
   [[nodiscard]] const OidSpace& get_named_oids();
-  void add_table(TableRecord record);
+  void add_table(TableRecord record, const std::set<std::string>& current_rule_names);
   int64_t assign_oid(std::string_view name, SystemObject object);
 
   TreeStore& store_;

@@ -173,6 +173,7 @@ struct PlanBody {
   bool tries_locks = false;            // It has SKIP LOCKED, NOWAIT or an advisory lock.
   bool returns_modified_rows = false;  // It has an UPDATE, a DELETE or a DO UPDATE with RETURNING.
   bool computes_timestamptz = false;   // One of its expressions has a node of that type.
+  bool converts_timestamptz = false;   // Such a node is computed from, or into, a local time.
   ExplainMode explain_mode = ExplainMode::kNone;
   // Folded in order before the first row, into the slots that follow the parameters. One that is not
   // immutable is here only for the errors of its constants.

@@ -40,6 +40,19 @@ bool has_timestamptz_node(const Expression& expression) {
          std::ranges::any_of(expression.arguments, has_timestamptz_node);
 }
 
+bool has_timestamptz_conversion(const Expression& expression) {
+  const auto has_zone = [](const Expression& node) {
+    return get_element_type(node.type.id) == TypeId::kTimestampTz;
+  };
+  const std::vector<Expression>& arguments = expression.arguments;
+  const bool is_comparison =
+      expression.type.id == TypeId::kBoolean && std::ranges::all_of(arguments, has_zone);
+  return (expression.is_stable && !arguments.empty() && !is_comparison &&
+          !is_literal_conversion(expression) &&
+          (has_zone(expression) || std::ranges::any_of(arguments, has_zone))) ||
+         std::ranges::any_of(arguments, has_timestamptz_conversion);
+}
+
 // `source` scans a partitioned table.
 bool has_partition_condition(const RowSource& source) {
   const RegisterSet registers = source.filter ? list_registers(*source.filter) : RegisterSet();
@@ -158,6 +171,7 @@ void Planner::hoist_invariants(Expression& expression) {
   plan.memory_size += 2 * size;
   sequence_uses.add_expression(expression);
   body.computes_timestamptz = body.computes_timestamptz || has_timestamptz_node(expression);
+  body.converts_timestamptz = body.converts_timestamptz || has_timestamptz_conversion(expression);
   number_random_calls(expression, plan.random_call_count);
   if (plan.random_call_count == 0 && reads_statement_time(expression)) plan.random_call_count = 1;
   hoist_subexpressions(*this, expression, is_literal_conversion);
