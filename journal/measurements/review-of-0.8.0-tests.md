@@ -84,7 +84,7 @@ The manual was compared with the promises of 0.7.0.
 
 ## Changes after e208b99a
 
-A fourth reviewer, a model that wrote none of the changes, read the differences between e208b99a and 9ba93b35. It built nothing, and ran only the test that it restored.
+A fourth reviewer, a model that wrote none of the changes, read the differences between e208b99a and 457000d1. It built nothing, and ran only the test that it restored and the expected failure of a seed's space.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -96,15 +96,20 @@ A fourth reviewer, a model that wrote none of the changes, read the differences 
 | `test_old_snapshot_does_not_restart_a_dropped_sequence` | Replaced by a case that requires 40001 | As strict against repeated values, for changed behaviour: the transaction got further values before, and now fails |
 | `test_refused_insert_takes_no_sequence_value`, `test_trigger_of_a_referential_action_locks_its_rows`, two cases of `test_open_difference` | Tests that must pass replace these expected failures | Stricter: the old statements remain, with more variants |
 | The cases of `test_open_difference` for a cursor `WITH HOLD` and for NULL from an outer join | Narrowed to what is still open | Equal: `cursors.sql` and `domain_values.sql` require the old cases |
+| `test_user_schema_of_another_session_is_found`, the cases of `test_open_difference` for `MATCH FULL` and for overloads | Tests that must pass replace these expected failures | Stricter |
+| `test_dumped_definition_keeps_its_meaning[partitioned table]` | It must pass | Stricter. The part of its known issue that remains for partitions has no expected failure |
+| `test_inserts_without_returning_commit_beside_a_setval`, `CommitReplacesOnlyUnreadValuesOfARemovedNumbering` | The first becomes an expected failure; in the second, `setval` follows the last insert | **Weaker** than their first versions, which are new in this range: such an insert gets 40001 again, because its result could depend on repeated values. It is a known issue |
+| `DroppedForkTest`, `StarvedReceiverDelaysCommitsButRefusesNone`, the simulated `Link` | Cases for an ended epoch; completion times instead of their count; a delay for new connections, 0 by default | Stricter; equal; equal |
 | `test_dump_of_a_large_transaction_does_not_hold_its_decoded_rows`, `connect_after_upgrade`, `CreditControllerTest`, `ClockEvidenceTest`, `PreparedDeleteTest`, the `QueryExecutor` of the writer tests | Extracted functions and new parameters | Equal: the defaults are the old values |
 | `StatusSummaryTest`, `LossOfTheDirectRoute...`, the storage fuzzer | A stored record; messages are coded with their version | Equal |
-| `test_trigger_of_a_copy_locks_its_rows`, `test_functions_keep_their_meaning_or_fail`, four SQL scripts | More cases | Stricter |
+| `test_trigger_of_a_copy_locks_its_rows`, `test_functions_keep_their_meaning_or_fail`, five SQL scripts | More cases | Stricter |
 
 | Statement | Change | Verdict |
 |---|---|---|
 | `operations.md`: a switchover without etcd; `sql.md`: writes beside a long schema change | They wait again | **Weaker,** with the reverted fixes. Both are known issues |
 | `incidents.md`: a new etcd cluster | Unless a primary is serving, it needs every site or a forced promotion | **Less available,** as the cost of a fix for outdated reads |
 | `schema.md`: `nextval` after a `DROP SEQUENCE`, `setval` beside a locking clause; `clients.md`: a `SKIP LOCKED` claim whose subquery has changed; `sql.md`: computed values above 32 MiB | 40001, 0A000, 40001 and 53200 | **New errors,** as the cost of fixes for repeated values, wrong writes and unbounded memory |
+| `schema.md`: `"$user"` | It finds every schema of a role, but roles whose path has it share no plans | Stricter, at the cost of more plans |
 | `backup.md`: unchecked pages; `clients.md` and `triggers.md`: locks in triggers; `stored-functions.md`: domains of record fields | An exit status of 1; fewer exceptions | Stricter |
 
 **Expected failures.** Each test that `known-issues.md` names exists and is strict, and each expected failure has a row.
