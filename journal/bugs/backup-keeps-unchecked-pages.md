@@ -21,4 +21,10 @@ The later repairs remain necessary if no checked site is reachable during the co
 unless a reachable site has checked pages or the primary has the same ones. `test_backup_of_only_an_unchecked_standby_reports_no_success` got exit status 0 without it.
 The cost: if all sites descend from one discard, a single run also exits with 1 while the primary is unreachable. Refusing the restore was rejected, because that backup may be the last copy.
 
+**Fourth fix.** A tester, a model, showed that the third fix took the reachability of a checked site for a comparison: a site whose checkpoint preceded the lost commit counted, and a repeated run without a new base compared nothing.
+It had also made every run fail on a healthy cluster whose sites had each used the file, because the primary was the last choice as a source.
+A run now needs a comparison with a checked site at or after the base's checkpoint, which it makes before it ends if the copy had none, and prefers the primary's pages among unchecked ones.
+The cost: a run from an unchecked source can wait for one `checkpoint_interval` of a checked site, and fails if that exceeds `--timeout`.
+The tests are `test_checked_site_with_an_old_checkpoint_confirms_no_backup`, `test_repeated_backup_compares_the_unchecked_pages_of_an_earlier_run` and `test_backup_succeeds_after_every_site_has_discarded_its_page_scns`.
+
 **Test.** `test_following_replaces_unchecked_pages_after_the_seed_of_their_site`.

@@ -161,6 +161,60 @@ def test_backup_of_only_an_unchecked_standby_reports_no_success(start_cluster):
     assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn) == [(2,)]
 
 
+def test_checked_site_with_an_old_checkpoint_confirms_no_backup(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    create_marker_table(cluster, "notes")
+    wait_for_checkpoints(cluster, "a", "abc")
+    old_pages = read_pages(cluster, "b")
+    cluster.run_dev("kill", "c.1")
+    run_statement(cluster, "a", "INSERT INTO notes VALUES (2, 'lost row')")
+    wait_for_checkpoints(cluster, "a", "ab")
+    cluster.run_dev("stop", "b.storage")
+    start_storage_with_old_pages(cluster, "b", old_pages)
+    wait_for_writable_primary(cluster, "a")
+    create_marker_table(cluster, "other_notes")
+    wait_for_checkpoints(cluster, "a", "ab")
+    cluster.run_dev("kill", "a.storage")
+    result = Backup(cluster).run_command(check=False)
+    assert result.returncode == 1
+    assert "accepted with discard-page-scns" in result.stderr
+
+
+def test_repeated_backup_compares_the_unchecked_pages_of_an_earlier_run(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    backup = Backup(cluster)
+    lose_inserted_row(cluster, "b")
+    wait_for_writable_primary(cluster, "a")
+    create_marker_table(cluster, "other_notes")
+    wait_for_checkpoints(cluster, "a", "abc")
+    for site in "ac":
+        cluster.run_dev("kill", f"{site}.storage")
+    assert backup.run_command(check=False).returncode == 1
+    # Without the primary, b has no newer checkpoint, so the second run copies no base backup.
+    cluster.run_dev("start", "c.storage")
+    wait_until(
+        lambda: "discard-page-scns" not in backup.run_command("--site", "b", check=False).stderr,
+        "a run that reaches c",
+    )
+    cluster.run_dev("down")
+    backup.run_command("--verify")
+    scn = backup.get_listing()["series"][-1]["last_scn"]
+    assert backup.query_copy("SELECT count(*) FROM notes", "--to-scn", scn) == [(2,)]
+
+
+def test_backup_succeeds_after_every_site_has_discarded_its_page_scns(start_cluster):
+    cluster = start_cluster(instance_count=1, settings=SETTINGS)
+    create_marker_table(cluster, "notes")
+    for site in "cba":
+        wait_for_checkpoints(cluster, "a", "abc")
+        cluster.run_dev("stop", f"{site}.storage")
+        start_storage_with_old_pages(cluster, site, read_pages(cluster, site))
+        wait_for_writable_primary(cluster, "a")
+    create_marker_table(cluster, "other_notes")
+    wait_for_checkpoints(cluster, "a", "abc")
+    assert "reading from site a" in Backup(cluster).run_command().stderr
+
+
 class OutdatedPageFound(Exception):
     pass
 

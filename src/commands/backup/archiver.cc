@@ -79,7 +79,8 @@ class Archiver {
         if (options_.follows) {
           if (!is_checking_files) continue_expiry();
           check_pages(Clock::now() + kPageCheckDuration);
-        } else if (!is_checking_files && is_finished() && check_pages(TimePoint::max())) {
+        } else if (!is_checking_files && is_finished() && check_pages(TimePoint::max()) &&
+                   finish_page_comparison()) {
           return finish_run();
         }
         if (is_busy || is_checking_files || is_verifying_for_expiry()) continue;
@@ -480,15 +481,49 @@ class Archiver {
 
   // The redo shows an outdated page only at its next change, which may never come.
   void compare_unchecked_pages() {
-    are_unchecked_pages_confirmed_ = can_confirm_unchecked_pages(state_, unchecked_pages_id_);
+    confirmed_checkpoint_scn_.reset();
     const std::optional<std::string> mismatch = replace_outdated_pages(cluster_, state_, directory_);
-    if (!mismatch) return;
+    if (!mismatch) {
+      const Scn scn = get_base().checkpoint.scn;
+      if (has_checked_site(state_, scn) || has_primary_pages(state_, unchecked_pages_id_))
+        confirmed_checkpoint_scn_ = scn;
+      return;
+    }
     directory_.discard_changes();
     remove_newest_base();
     commit_structure();
     needs_base_ = true;
     unrepaired_mismatch_ = *mismatch;
     throw SiteError(ErrorCode::kCorruption, "{}", *mismatch);
+  }
+
+  bool are_pages_confirmed() {
+    return unchecked_pages_id_ == 0 || confirmed_checkpoint_scn_ == get_base().checkpoint.scn ||
+           has_primary_pages(state_, unchecked_pages_id_);
+  }
+
+  // An earlier command may have copied the base backup, or no checked site had reached its checkpoint at the
+  // end of the copy. Returns false if a single run needs another step.
+  bool finish_page_comparison() {
+    if (are_pages_confirmed()) return true;
+    if (!comparison_deadline_) comparison_deadline_ = Clock::now() + options_.timeout;
+    if (Clock::now() > *comparison_deadline_) return true;
+    const Scn scn = get_base().checkpoint.scn;
+    if (!has_checked_site(state_, scn)) return !has_applying_checked_site(state_);
+    if (const std::optional<std::string> mismatch = replace_outdated_pages(cluster_, state_, directory_)) {
+      unrepaired_mismatch_ = *mismatch;
+      needs_full_base_ = true;
+      progress_time_ = Clock::now();
+      return false;
+    }
+    // The comparison leaves the pages that have changed meanwhile to check_pages(), which needs their redo.
+    const ClusterState later_state = cluster_.fetch_state();
+    const SiteStatus& source =
+        get_unchanged_source(later_state, source_site_, state_.statuses.at(source_site_), *state_.record);
+    target_time_ = std::max(target_time_, get_newest_time(source.get_tails()));
+    commit_structure();
+    confirmed_checkpoint_scn_ = scn;
+    return false;
   }
 
   void record_base_limits(const SiteStatus& source) {
@@ -706,14 +741,13 @@ class Archiver {
     wait_for_claims();
     if (!base_damage_.empty())
       throw BackupError(ErrorCode::kCorruption, "{}; repeat the command with --full", base_damage_);
-    if (unchecked_pages_id_ != 0 &&
-        !are_unchecked_pages_confirmed_.value_or(can_confirm_unchecked_pages(state_, unchecked_pages_id_))) {
+    if (!are_pages_confirmed()) {
       throw BackupError(
           ErrorCode::kUnavailable,
           "acknowledged commits may be missing, because the pages were accepted with "
-          "discard-page-scns and no reachable site has confirmed them; repeat the command when the "
-          "primary can be its source; {}",
-          describe_coverage(catalog_));
+          "discard-page-scns and no reachable site has confirmed them; repeat the command with --site {} "
+          "when that primary is reachable; {}",
+          state_.record->configuration.primary_site, describe_coverage(catalog_));
     }
     if (target_epoch_id_ == 0 || may_lack_commits()) {
       throw BackupError(ErrorCode::kUnavailable,
@@ -738,7 +772,8 @@ class Archiver {
   PageScnChecker page_checker_;
   ClockComparer clock_comparer_;
   uint64_t unchecked_pages_id_;  // As in the catalog, which does not store it before cluster version 7.
-  std::optional<bool> are_unchecked_pages_confirmed_;  // Empty until this command has copied such pages.
+  std::optional<Scn> confirmed_checkpoint_scn_;  // Of the base backup whose unchecked pages were confirmed.
+  std::optional<TimePoint> comparison_deadline_;
   std::optional<Expirer> expirer_;
   std::string unrepaired_mismatch_;  // Unless it is empty, the next base backup shares nothing.
   std::optional<BaseCopier> base_copier_;

@@ -54,13 +54,25 @@ bool replaces_unchecked_pages(const ClusterState& state, const StorageStatus& so
          (primary != nullptr && primary->storage.unchecked_pages_id == source.unchecked_pages_id);
 }
 
-bool can_confirm_unchecked_pages(const ClusterState& state, uint64_t pages_id) {
+bool has_primary_pages(const ClusterState& state, uint64_t pages_id) {
+  const SiteStatus* primary = find_site_status(state.statuses, state.record->configuration.primary_site);
+  return primary != nullptr && is_possible_source(*primary, *state.record) &&
+         primary->storage.unchecked_pages_id == pages_id;
+}
+
+bool has_checked_site(const ClusterState& state, Scn checkpoint_scn) {
   return std::ranges::any_of(state.statuses, [&](const auto& entry) {
-    const auto& [site, status] = entry;
-    const uint64_t site_pages_id = status.storage.unchecked_pages_id;
-    return is_possible_source(status, *state.record) &&
-           (site_pages_id == 0 ||
-            (site_pages_id == pages_id && site == state.record->configuration.primary_site));
+    const StorageStatus& storage = entry.second.storage;
+    return is_possible_source(entry.second, *state.record) && storage.unchecked_pages_id == 0 &&
+           storage.checkpoint.scn >= checkpoint_scn;
+  });
+}
+
+bool has_applying_checked_site(const ClusterState& state) {
+  return std::ranges::any_of(state.statuses, [&](const auto& entry) {
+    const StorageStatus& storage = entry.second.storage;
+    return is_possible_source(entry.second, *state.record) && storage.unchecked_pages_id == 0 &&
+           storage.view.applier.instance != InstanceId{};
   });
 }
 
@@ -77,7 +89,7 @@ WallTime get_newest_redo_time(const ClusterState& state) {
 std::optional<std::string> select_source(const ClusterState& state, const SourcePreferences& preferences) {
   const ClusterConfiguration& configuration = state.record->configuration;
   const WallTime newest_time = get_newest_redo_time(state);
-  std::optional<std::pair<std::array<bool, 8>, std::string>> best;
+  std::optional<std::pair<std::array<bool, 9>, std::string>> best;
   bool can_continue_redo = !preferences.hold;
   for (const auto& [site, status] : state.statuses) {
     if (!is_possible_source(status, *state.record)) continue;
@@ -95,10 +107,12 @@ std::optional<std::string> select_source(const ClusterState& state, const Source
     }
     // Only an applier detects a lost page write from after the checkpoint.
     const bool lacks_applier = status.storage.view.applier.instance == InstanceId{};
+    const uint64_t pages_id = status.storage.unchecked_pages_id;
     const std::pair candidate(
         std::array{preferences.failed_sites.contains(site), lags, !status.storage.corruptions.is_empty(),
-                   lacks_applier, site != preferences.preferred_site, status.storage.unchecked_pages_id != 0,
-                   site == configuration.primary_site, site == configuration.synchronous_site},
+                   lacks_applier, site != preferences.preferred_site, pages_id != 0,
+                   pages_id != 0 && !has_primary_pages(state, pages_id), site == configuration.primary_site,
+                   site == configuration.synchronous_site},
         site);
     if (!best || candidate < *best) best = candidate;
   }
