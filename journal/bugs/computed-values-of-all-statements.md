@@ -14,4 +14,7 @@
 
 **Test.** `ComputedValuesOfARunningStatementAreCharged`.
 
+**Open.** A tester, a model, showed that the statements of a function escape the charge, because they run on another executor: 20 sessions reached 3,189 and 3,388 MiB without 53200.
+No fix was attempted. `ComputedValuesOfAFunctionAreCharged` is an expected failure.
+
 **Writers need no charge.** One sliced program runs at a time on an instance. That also bounds a prepared `DELETE`: its arena has the limit of 256 MiB and its candidates that of 2^20, after which it runs as an ordinary one.

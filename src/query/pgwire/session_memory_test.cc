@@ -84,21 +84,34 @@ TEST_F(SessionMemoryTest, WideRowIsCharged) {
   EXPECT_THAT(connect_client().run_query(query), EndsWith("E(53200) Z(I)"));
 }
 
+// Computes `value_count` values of 15 MB for one row.
+std::string make_computing_select(size_t value_count) {
+  return fmt::format(
+      "SELECT {} FROM accounts WHERE id = 1",
+      fmt::join(std::vector<std::string_view>(value_count, "length(repeat('x', 15000000 + id::int))"), "+"));
+}
+
 TEST_F(SessionMemoryTest, ComputedValuesOfARunningStatementAreCharged) {
-  const auto make_select = [](size_t value_count) {
-    return fmt::format(
-        "SELECT {} FROM accounts WHERE id = 1",
-        fmt::join(std::vector<std::string_view>(value_count, "length(repeat('x', 15000000 + id::int))"),
-                  "+"));
-  };
   WireClient client = connect_client();
   client.run_query("BEGIN");
-  EXPECT_THAT(client.run_query(make_select(6)), EndsWith("D(90000006) C(SELECT 1) Z(T)"));
+  EXPECT_THAT(client.run_query(make_computing_select(6)), EndsWith("D(90000006) C(SELECT 1) Z(T)"));
   EXPECT_EQ(get_work_memory_budget().used_size, 0);
   MemoryCharge other_statements_charge(get_work_memory_budget());
   ASSERT_TRUE(other_statements_charge.set_size(other_statements_charge.get_limit()));
-  EXPECT_THAT(client.run_query(make_select(2)), EndsWith("D(30000002) C(SELECT 1) Z(T)"));
-  EXPECT_THAT(client.run_query(make_select(6)), EndsWith("E(53200) Z(E)"));
+  EXPECT_THAT(client.run_query(make_computing_select(2)), EndsWith("D(30000002) C(SELECT 1) Z(T)"));
+  EXPECT_THAT(client.run_query(make_computing_select(6)), EndsWith("E(53200) Z(E)"));
+}
+
+TEST_F(SessionMemoryTest, ComputedValuesOfAFunctionAreCharged) {
+  WireClient client = connect_client();
+  client.run_query(fmt::format("CREATE FUNCTION sum_lengths() RETURNS int LANGUAGE sql AS $${}$$",
+                               make_computing_select(6)));
+  client.run_query("BEGIN");
+  MemoryCharge other_statements_charge(get_work_memory_budget());
+  ASSERT_TRUE(other_statements_charge.set_size(other_statements_charge.get_limit()));
+  ASSERT_THAT(client.run_query("SELECT sum_lengths()"), EndsWith("D(90000006) C(SELECT 1) Z(T)"))
+      << "the known issue is fixed";
+  GTEST_SKIP() << "expected failure: the statement does not get 53200";
 }
 
 TEST_F(SessionMemoryTest, HeldOutputIsChargedAndNeedsNoBudget) {
