@@ -19,7 +19,7 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | Maximum availability | At a load average up to 377: a receiver crash during a large frame degraded a healthy standby in 3 of 10 runs. Seen once each: a stalled apply worker took 2.9 s to degrade, and a stalled `storage-pages` loop never did |
 | etcd | In 1 of 3 runs with two witnesses, site c down and a slow leader, commits stopped for at least 7.8 s |
 | Rejoin | After forks, exports listed up to 168 rows that the final primary kept |
-| etcd | On saturated cores, or if a stall of all disks blocks only the leader's status, the leader can still move to the distant site. Once, with 700 ms links to the leader, commits stopped for 11 s because no election was requested |
+| etcd | On saturated cores, or if a stall of all disks blocks the leader's status, the leader can still move to the distant site. Once, with 700 ms links to the leader, commits stopped for 11 s because no election was requested |
 | Backup | An increment still verifies all shared files of its directory. `verify` does not compare a reference's own checksum when its frame is intact, does not resume inside one table's indexes, and reads from the applier without throttling |
 | Random keys | A large UPDATE, a COPY of scattered keys and a DELETE that is not [prepared](decisions/prepared-deletes.md) lock whole buckets. A damaged page of a bucket stops inserts once its section needs a merge. The rows export prints all rows of a bucket with one changed page |
 | Repair | Seen: damage that is found gradually needs several restarts of apply, 10 s apart. With 1,000 damaged pages, payments fell to 60/s for 10 s, and `status` advised a seed meanwhile |

@@ -59,8 +59,13 @@ The tester's script failed again in 3 of 16 rounds. The choice of the leader for
 **Cause.** The rule assumed that a member with a stalled disk reports its status. On open connections to etcd 3.4.23, the status of at least one member waited for the end of 9 of 12 common stalls,
 probably because that member was committing its database. Members a and b mostly waited together. All three transfers in that run followed a probe that only c had answered, and a silent leader counted as late whatever the others did.
 
-**Fix.** The leader's status is no evidence if that of the prober's own member is late too, unless that member was absent before. Unlike the withdrawn rule, this ignores the distant follower, whose handshake alone can outlast the probe.
+**Attempt.** The leader's status is no evidence if that of the prober's own member is late too, unless that member was absent before. Unlike the withdrawn rule, this ignores the distant follower, whose handshake alone can outlast the probe.
 `LateStatusOfTheOwnMemberTooMovesNoLeader` failed before.
 
-**Kept.** If only the leader's status waits, the probe equals that of a leader whose disk alone has stalled, and the leader moves. With the fix, that happened in 2 of 14 stalls, and none of the 3 that blocked only a and b moved the leader.
+If only the leader's status waits, the probe equals that of a leader whose disk alone has stalled, and the leader moves. With that rule, it happened in 2 of 14 stalls, and none of the 3 that blocked only a and b moved the leader.
 A request that needs no disk, such as the list of members, would avoid it, but would also delay the transfer from a slow disk. It was not tried.
+
+**Reverted.** A tester, a model, gave the primary's link to its own member 300 ms and then the leader's links 900 ms. The rule discarded the only evidence against the leader for as long as both lasted,
+and under maximum performance commits stopped for over 14 s in 3 of 10 runs. A needless transfer costs less, so the rule is gone.
+Without it, the longest gap of 15 runs was 9.7 s, and 4 exceeded 8 s, at a load average near 110. That remainder has no known cause, and the samples are too small to prove a difference.
+`SilentLeaderMovesWhileTheLinkToTheOwnMemberIsSlow` covers that case, and `LateStatusOfTheOwnMemberTooMovesNoLeader` is an expected failure. Ignoring an own member that was already late in the previous probe was not tried.

@@ -31,10 +31,6 @@ bool has_early_read(const StoreMemberStatus& status) {
   return status.is_current_voter && status.read_latency <= kMaxLatency / 2 - status.round_trip;
 }
 
-bool has_late_status(const StoreMemberStatus& status) {
-  return !status.is_reachable || status.round_trip > kMaxLatency / 2;
-}
-
 Duration get_min_round_trip(const std::vector<StoreMemberStatus>& statuses) {
   Duration round_trip = Duration::max();
   for (const StoreMemberStatus& status : statuses) {
@@ -74,14 +70,11 @@ bool StoreMemberHealth::add_probe(const std::vector<StoreMemberStatus>& statuses
 
 void StoreMemberHealth::compare_round_trips(const std::vector<StoreMemberStatus>& statuses) {
   const auto leader = std::ranges::find(statuses, leader_site_, &StoreMemberStatus::name);
-  // A stall of all disks blocks the status of each member that is committing its database at that moment.
-  const auto own = std::ranges::find(statuses, own_site_, &StoreMemberStatus::name);
-  const bool is_own_status_late = own != statuses.end() && own != leader && has_late_status(*own) &&
-                                  members_.contains(own_site_) && members_.at(own_site_).is_current_voter;
-  is_leader_status_late_ = leader != statuses.end() && has_late_status(*leader) && !is_own_status_late &&
-                           get_min_round_trip(statuses) <= kMaxLatency / 4 &&
-                           (!leader->is_reachable ||
-                            leader == std::ranges::max_element(statuses, {}, &StoreMemberStatus::round_trip));
+  is_leader_status_late_ =
+      leader != statuses.end() && get_min_round_trip(statuses) <= kMaxLatency / 4 &&
+      (!leader->is_reachable ||
+       (leader->round_trip > kMaxLatency / 2 &&
+        leader == std::ranges::max_element(statuses, {}, &StoreMemberStatus::round_trip)));
 }
 
 void StoreMemberHealth::resolve_suspicion(const std::vector<StoreMemberStatus>& statuses) {
@@ -131,7 +124,6 @@ std::vector<std::string> StoreMemberHealth::list_slow_voters() const {
 
 std::string StoreMemberHealth::select_leader_site(std::vector<std::string> other_sites,
                                                   const std::string& own_site) {
-  own_site_ = own_site;
   const auto is_slow = [&](const std::string& site) {
     // No transfer shortens the prober's own link.
     if (is_own_link_slow()) return false;

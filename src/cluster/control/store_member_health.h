@@ -52,7 +52,6 @@ class StoreMemberHealth {
   SlowProbes slow_round_trips_;  // Even the nearest member was distant.
   int transfer_debt_ = 0;        // The credit that transfers have used and probes have not earned again.
   std::string leader_site_;      // The last selected one.
-  std::string own_site_;         // Of the last selection.
   Duration store_downtime_{};
   bool is_leader_suspected_ = false;    // It led during a timeout that may be due to a stall of all members.
   bool is_leader_status_late_ = false;  // The result of compare_round_trips.
