@@ -109,7 +109,7 @@ A fourth reviewer, a model that wrote none of the changes, read the differences 
 | `operations.md`: a switchover without etcd; `sql.md`: writes beside a long schema change | They wait again | **Weaker,** with the reverted fixes. Both are known issues |
 | `incidents.md`: a new etcd cluster | Unless a primary is serving, it needs every site or a forced promotion | **Less available,** as the cost of a fix for outdated reads |
 | `schema.md`: `nextval` after a `DROP SEQUENCE`, `setval` beside a locking clause; `clients.md`: a `SKIP LOCKED` claim whose subquery has changed; `sql.md`: computed values above 32 MiB | 40001, 0A000, 40001 and 53200 | **New errors,** as the cost of fixes for repeated values, wrong writes and unbounded memory |
-| `schema.md`: `"$user"` | It finds every schema of a role, but roles whose path has it share no plans | Stricter, at the cost of more plans |
+| `schema.md`: `"$user"` | It finds every schema of a role, but roles whose path has it share no plans | Stricter, at the cost of more plans. [Reverted later](../bugs/user-schema-held-cursors-and-dumped-checks.md), with its tests |
 | `backup.md`: unchecked pages; `clients.md` and `triggers.md`: locks in triggers; `stored-functions.md`: domains of record fields | An exit status of 1; fewer exceptions | Stricter |
 
 **Expected failures.** Each test that `known-issues.md` names exists and is strict, and each expected failure has a row.

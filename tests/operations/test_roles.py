@@ -56,31 +56,6 @@ def test_roles_reach_a_standby_a_clone_and_the_next_primary(start_cluster, outpu
     assert [line["user"] for line in map(json.loads, lines) if line["changes"]] == ["teller"]
 
 
-@pytest.mark.parametrize("uses_set_role", [False, True])
-def test_user_schema_of_another_session_is_found(shared_cluster, uses_set_role):
-    login = {} if uses_set_role else {"user": "late_owner", "password": "secret"}
-    with shared_cluster.connect("a.2") as administrator:
-        administrator.execute("CREATE USER late_owner SUPERUSER PASSWORD 'secret'")
-        try:
-            with shared_cluster.connect(**login) as connection:
-                if uses_set_role:
-                    connection.execute("SET ROLE late_owner")
-                connection.execute("CREATE TABLE late_rows (id int PRIMARY KEY)")
-                connection.execute("INSERT INTO late_rows VALUES (%s)", [1], prepare=True)
-                administrator.execute(
-                    "CREATE SCHEMA late_owner; CREATE TABLE late_owner.late_rows (id int PRIMARY KEY)"
-                )
-                connection.execute("INSERT INTO late_rows VALUES (%s)", [2], prepare=True)
-                assert connection.execute("SELECT id FROM public.late_rows").fetchall() == [(1,)]
-                assert connection.execute("SELECT id FROM late_owner.late_rows").fetchall() == [(2,)]
-                assert connection.execute("SELECT current_schema()").fetchone() == ("late_owner",)
-        finally:
-            administrator.execute(
-                "DROP SCHEMA IF EXISTS late_owner CASCADE; DROP TABLE IF EXISTS late_rows;"
-                "DROP ROLE late_owner"
-            )
-
-
 def test_blocking_pids_names_the_holder_on_another_instance(shared_cluster):
     query = "SELECT wait_event_type, pg_blocking_pids(pid) FROM pg_stat_activity WHERE pid = %s"
     with shared_cluster.connect("a.1") as observer, shared_cluster.connect("a.2") as holder:

@@ -61,8 +61,7 @@ class ClientConnection final : InputSource, SessionClient, RegisteredSession {
   void run_session(SessionEnvironment& environment, const AdmittedClient& client) {
     SessionContext& context =
         session_.emplace(environment, static_cast<SessionClient&>(*this), client.identity).get_context();
-    if (client.identity.role_id != sql::kAdministratorRoleId)
-      context.variables.set_login_schema(client.identity.user_name);
+    context.variables.set_login_schema(client.user_schema);
     for (const sql::RoleSetting& setting : client.role_settings) {
       // A value such as a time zone may be unknown on this machine, which must not prevent the login.
       if (const auto error = capture_statement_error(

@@ -264,6 +264,7 @@ class StartupExchange {
     client_.identity.is_read_only_user = false;
     client_.identity.is_administrator = login->role.is_superuser;
     client_.identity.role_id = login->role.id;
+    client_.user_schema = std::move(login->user_schema);
     client_.role_settings = std::move(login->role.settings);
     return signature;
   }

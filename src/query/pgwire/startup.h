@@ -15,6 +15,7 @@ struct AdmittedClient {
   SessionIdentity identity;
   std::vector<std::pair<std::string, std::string>> variables;  // From the startup packet.
   std::vector<sql::RoleSetting> role_settings;  // From ALTER ROLE ... SET. `variables` take precedence.
+  std::string user_schema;                      // See RoleLogin.
 };
 
 // See fetch_role_login.

@@ -2,8 +2,17 @@
 
 #include "query/session/errors.h"
 #include "query/sql/access/access_list.h"
+#include "query/sql/catalog/object_store.h"
 
 namespace redoguard {
+namespace {
+
+// Empty if no schema has `role_name`. The session then keeps the default path, whose plans all roles share.
+std::string find_user_schema(TreeStore& store, const std::string& role_name) {
+  return sql::CatalogResolver({}, sql::make_row_reader(store)).has_schema(role_name) ? role_name : "";
+}
+
+}  // namespace
 
 std::optional<RoleLogin> fetch_role_login(SessionEnvironment& environment, SessionClient& client,
                                           const SessionIdentity& identity, TimePoint deadline) {
@@ -16,7 +25,8 @@ std::optional<RoleLogin> fetch_role_login(SessionEnvironment& environment, Sessi
     if (std::optional<sql::RoleRecord> role = sql::find_role_by_name(store, identity.user_name)) {
       const sql::PrivilegeSet privileges =
           sql::read_access_list(store, sql::Securable()).get_privileges(sql::RoleRights(store, role->id));
-      login = {std::move(*role), (privileges & sql::privilege::kConnect) != 0};
+      login = {std::move(*role), (privileges & sql::privilege::kConnect) != 0,
+               find_user_schema(store, identity.user_name)};
     }
     snapshot.confirm_reads();
   });
@@ -46,8 +56,9 @@ bool run_set_role(const sql::Statement& statement, SessionContext& context,
           ? !identity.is_administrator
           : !sql::RoleRights(store, identity.role_id).is_member_of(role->id))
     sql::throw_error(sqlstate::kInsufficientPrivilege, R"(permission denied to set role "{}")", name);
+  const std::string user_schema = find_user_schema(store, name);
   snapshot.confirm_reads();
-  context.variables.assume_role(role->id, name, /*user_schema=*/name, statement.is_local);
+  context.variables.assume_role(role->id, name, user_schema, statement.is_local);
   return true;
 }
 

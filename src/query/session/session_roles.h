@@ -10,6 +10,7 @@ namespace redoguard {
 struct RoleLogin {
   sql::RoleRecord role;
   bool can_connect = false;  // It has CONNECT on the database.
+  std::string user_schema;   // The schema with its name, or empty.
 };
 
 // Reads the role `identity.user_name` on a new snapshot, before its session exists. nullopt if there is none.

@@ -323,6 +323,17 @@ void SessionVariables::set_login_schema(std::string_view schema) {
   finish_startup();
 }
 
+void SessionVariables::add_user_schema(std::string_view schema, bool is_role_login) {
+  for (ValuesPointer* pointer : {&initial_, &committed_, &uncommitted_, &current_}) {
+    const ValuesPointer values = *pointer;
+    const std::string& role = *values->texts[find_variable_index("role")];
+    if (values->assumed_role_id
+            ? role == schema
+            : is_role_login && *values->texts[find_variable_index("session_authorization")] == schema)
+      *pointer = replace_role(values, values->assumed_role_id, role, schema);
+  }
+}
+
 void SessionVariables::assume_role(std::optional<sql::RoleId> id, std::string_view name,
                                    std::string_view user_schema, bool is_local) {
   current_ = replace_role(current_, id, name, user_schema);

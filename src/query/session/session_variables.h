@@ -43,8 +43,11 @@ class SessionVariables {
   void set_variable(std::string_view name, std::optional<std::string_view> value, bool is_local);
   // What "$user" in search_path stands for without SET ROLE. Call it before the other changes at startup.
   void set_login_schema(std::string_view schema);
+  // Lets "$user" stand for `schema` wherever the role has that name. No rollback needs to undo it, because a
+  // path may have a schema that does not exist. `is_role_login` is false for a user of the users file.
+  void add_user_schema(std::string_view schema, bool is_role_login);
   // The only way to change the variable role; the caller has checked the membership. "none" has no `id`.
-  // "$user" then stands for `user_schema`, which need not exist yet.
+  // `user_schema` is empty unless a schema has the name of the role.
   void assume_role(std::optional<sql::RoleId> id, std::string_view name, std::string_view user_schema,
                    bool is_local);
   void reset_role(bool is_local);

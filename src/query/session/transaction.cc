@@ -62,6 +62,9 @@ void Transaction::admit_statement(const sql::Statement& statement) {
                        context_.identity.user_name);
     }
     check_role_setting(statement, context_.variables);
+    if (statement.command_tag == "CREATE SCHEMA")
+      context_.variables.add_user_schema(statement.name,
+                                         context_.identity.role_id != sql::kAdministratorRoleId);
     state.has_schema_change = true;
     if (state.constraint_modes) {
       // A new constraint of the same name has its declared mode.

@@ -88,13 +88,6 @@ CREATE SCHEMA AUTHORIZATION ledger_owner
 CREATE TABLE accounts (id int)
 SELECT current_schema()::text, 'accounts'::regclass::oid = 'ledger_owner.accounts'::regclass::oid
 ROLLBACK
-BEGIN
-CREATE ROLE block_owner SUPERUSER
-SET ROLE block_owner
-SELECT current_schemas(false)::text
-DO $$ BEGIN CREATE SCHEMA block_owner; END $$
-SELECT current_schemas(false)::text
-ROLLBACK
 SELECT current_schema()::text
 SET search_path = script
 DROP OWNED BY keeper, clerk CASCADE

@@ -145,6 +145,9 @@ ROLLBACK
 BEGIN
 DECLARE converted CURSOR WITH HOLD FOR SELECT moment::text FROM moments
 DECLARE filtered CURSOR WITH HOLD FOR SELECT moment FROM moments WHERE moment < current_date - 1 AND date_trunc('day', moment) <> moment
+DECLARE aggregated CURSOR WITH HOLD FOR SELECT json_agg(moment)::text FROM moments
+DECLARE windowed CURSOR WITH HOLD FOR SELECT (json_object_agg(moment, 1) OVER ())::text FROM moments
+DECLARE latest CURSOR WITH HOLD FOR SELECT max(moment), json_agg(1)::text FROM moments
 DECLARE unconverted CURSOR WITH HOLD FOR SELECT moment FROM moments WHERE moment > '2020-01-01' AND moment < now() ORDER BY 1
 SET LOCAL TimeZone = 'Asia/Tokyo'
 FETCH 1 FROM unconverted
@@ -152,6 +155,9 @@ COMMIT
 FETCH ALL FROM unconverted
 unsupported: FETCH ALL FROM converted
 unsupported: FETCH ALL FROM filtered
+unsupported: FETCH ALL FROM aggregated
+unsupported: FETCH ALL FROM windowed
+FETCH ALL FROM latest
 CLOSE ALL
 BEGIN
 SET LOCAL TimeZone = 'Asia/Tokyo'

@@ -127,8 +127,24 @@ class ClausePlanner {
     visit_group_expressions(query_, prepare);
     if (query_.grouping) {
       std::ranges::for_each(query_.grouping->keys, prepare, &GroupKey::value);
-      for (Aggregate& aggregate : query_.grouping->aggregates) visit_expressions(aggregate, prepare);
+      for (Aggregate& aggregate : query_.grouping->aggregates) {
+        visit_expressions(aggregate, prepare);
+        record_timestamptz_conversion(aggregate.call);
+      }
     }
+    for (const Window& window : query_.windows) {
+      for (const WindowFunction& function : window.functions)
+        record_timestamptz_conversion(function.aggregate.call);
+    }
+  }
+
+  // A JSON aggregate formats its timestamptz arguments in the session's time zone.
+  void record_timestamptz_conversion(const Expression& call) {
+    const auto has_zone = [](const Expression& argument) {
+      return get_element_type(argument.type.id) == TypeId::kTimestampTz;
+    };
+    if (is_json_type(call.type.id) && std::ranges::any_of(call.arguments, has_zone))
+      planner_.body.converts_timestamptz = true;
   }
 
   [[nodiscard]] bool skips_locked_rows() const {
