@@ -84,7 +84,7 @@ The manual was compared with the promises of 0.7.0.
 
 ## Changes after e208b99a
 
-A fourth reviewer, a model that wrote none of the changes, read the differences between e208b99a and 457000d1. It built nothing, and ran only the test that it restored and the expected failure of a seed's space.
+A fourth reviewer, a model that wrote none of the changes, read the differences between e208b99a and cc4ad901. It built nothing, and ran only the test that it restored and the expected failure of a seed's space.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -99,6 +99,8 @@ A fourth reviewer, a model that wrote none of the changes, read the differences 
 | `test_user_schema_of_another_session_is_found`, the cases of `test_open_difference` for `MATCH FULL` and for overloads | Tests that must pass replace these expected failures | Stricter |
 | `test_dumped_definition_keeps_its_meaning[partitioned table]` | It must pass | Stricter. The part of its known issue that remains for partitions has no expected failure |
 | `test_inserts_without_returning_commit_beside_a_setval`, `CommitReplacesOnlyUnreadValuesOfARemovedNumbering` | The first becomes an expected failure; in the second, `setval` follows the last insert | **Weaker** than their first versions, which are new in this range: such an insert gets 40001 again, because its result could depend on repeated values. It is a known issue |
+| `LateStatusOfTheOwnMemberTooMovesNoLeader`, new in this range | An expected failure, without its case of a late status | **Weaker,** because its fix was reverted. It is strict and a known issue |
+| `test_seed_keeps_a_site_on_which_the_segments_of_deleted_values_do_not_fit`, new in this range | Skips unless the seed fills the volume or refuses it, as the reviewer proposed | Stricter for a pass: a seed that only timed out on a slow machine counted as a fix. It ran once, not 30 times, for this review |
 | `DroppedForkTest`, `StarvedReceiverDelaysCommitsButRefusesNone`, the simulated `Link` | Cases for an ended epoch; completion times instead of their count; a delay for new connections, 0 by default | Stricter; equal; equal |
 | `test_dump_of_a_large_transaction_does_not_hold_its_decoded_rows`, `connect_after_upgrade`, `CreditControllerTest`, `ClockEvidenceTest`, `PreparedDeleteTest`, the `QueryExecutor` of the writer tests | Extracted functions and new parameters | Equal: the defaults are the old values |
 | `StatusSummaryTest`, `LossOfTheDirectRoute...`, the storage fuzzer | A stored record; messages are coded with their version | Equal |
