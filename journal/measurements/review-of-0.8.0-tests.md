@@ -84,7 +84,7 @@ The manual was compared with the promises of 0.7.0.
 
 ## Changes after e208b99a
 
-A fourth reviewer, a model that wrote none of the changes, read the differences between e208b99a and cc4ad901. It built nothing, and ran only the test that it restored and the expected failure of a seed's space.
+A fourth reviewer, a model that wrote none of the changes, read the differences between e208b99a and 9ac4ea7b. It built nothing, and ran only the test that it restored and the expected failure of a seed's space.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -96,7 +96,8 @@ A fourth reviewer, a model that wrote none of the changes, read the differences 
 | `test_old_snapshot_does_not_restart_a_dropped_sequence` | Replaced by a case that requires 40001 | As strict against repeated values, for changed behaviour: the transaction got further values before, and now fails |
 | `test_refused_insert_takes_no_sequence_value`, `test_trigger_of_a_referential_action_locks_its_rows`, two cases of `test_open_difference` | Tests that must pass replace these expected failures | Stricter: the old statements remain, with more variants |
 | The cases of `test_open_difference` for a cursor `WITH HOLD` and for NULL from an outer join | Narrowed to what is still open | Equal: `cursors.sql` and `domain_values.sql` require the old cases |
-| `test_user_schema_of_another_session_is_found`, the cases of `test_open_difference` for `MATCH FULL` and for overloads | Tests that must pass replace these expected failures | Stricter |
+| The cases of `test_open_difference` for `MATCH FULL` and for overloads | Tests that must pass replace these expected failures | Stricter |
+| `test_user_schema_of_another_session_is_found` | It had to pass, until its fix was reverted | Equal: it is the same strict expected failure as before |
 | `test_dumped_definition_keeps_its_meaning[partitioned table]` | It must pass | Stricter. The part of its known issue that remains for partitions has no expected failure |
 | `test_inserts_without_returning_commit_beside_a_setval`, `CommitReplacesOnlyUnreadValuesOfARemovedNumbering` | The first becomes an expected failure; in the second, `setval` follows the last insert | **Weaker** than their first versions, which are new in this range: such an insert gets 40001 again, because its result could depend on repeated values. It is a known issue |
 | `LateStatusOfTheOwnMemberTooMovesNoLeader`, new in this range | An expected failure, without its case of a late status | **Weaker,** because its fix was reverted. It is strict and a known issue |
