@@ -6,6 +6,6 @@
 The catalog had just taken such an extent, and site b deleted the page between its digest and that check. A deleted page reads as zeros, and the catalog's stamp is 0 too, so the page seemed in use.
 `verify` calls the same function, and could have reported a difference that did not exist. No data was wrong.
 
-**Fix.** `is_page_of_earlier_tree` recognizes a deleted page without its stamp.
+**Fix.** `is_page_of_earlier_tree` recognizes a deleted page without its stamp. My first version also excused such a page if the first page of its extent was absent too, which `NamesAUsedPageThatOneSiteLacks` rejected.
 
 **Test.** `DeletedPageInAnExtentOfTheCatalogIsUnused` failed before the fix, and the seed passes. The race was not shown on real processes.

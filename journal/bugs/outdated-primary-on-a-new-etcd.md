@@ -28,6 +28,9 @@ And it skipped a synchronous standby without a running instance, so the advised 
 and a primary with an old or empty disk is among the sites to switch off. The two `StatusAdvises` tests cover them.
 Its third find was a new synchronous standby before its barrier, whose promotion dropped commits of the replaced one (`IsAdvisedUntilItsSuccessorHasPassedTheBarrier`).
 
+**The advice needed another correction.** A second tester, a model, restarted the storage of a new synchronous standby after its barrier. `status` then named the replaced standby, whose promotion dropped 40 of 120 commits.
+A replaced standby now ranks higher only while no reachable site has passed the barrier. The extended `IsAdvisedUntilItsSuccessorHasPassedTheBarrier` failed before, and the scripts of both testers pass. No tester has seen this last change.
+
 **Cost.** After the loss of etcd together with the primary or its synchronous standby, or with any site while commits wait for no standby, the cluster stays closed until that site returns or the operator forces a promotion.
 `history` then reports a possible loss, and sequences jump: the tester saw a `serial` column continue at 1,644,167,168. A site with 0.7.0 still fills the store without evidence.
 

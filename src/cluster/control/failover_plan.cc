@@ -89,6 +89,10 @@ std::optional<LossStart> find_branch_loss(const PromotionEvidence& evidence, con
 }
 
 std::string select_advised_site(const ClusterRecord& record, const SiteStatuses& statuses) {
+  const bool is_barrier_passed = std::ranges::any_of(statuses, [&](const auto& entry) {
+    return !entry.second.is_empty() && !entry.second.is_foreign_to(record) &&
+           has_passed_barrier(record.configuration, entry.first, entry.second);
+  });
   const auto get_rank = [&](const auto& entry) {
     const auto& [site, status] = entry;
     const bool has_copy = !status.is_empty() && !status.is_foreign_to(record);
@@ -97,8 +101,8 @@ std::string select_advised_site(const ClusterRecord& record, const SiteStatuses&
         site == record.configuration.primary_site && (is_disk_current || status.is_open_primary_of(record));
     const bool has_protected_commits = has_copy && has_passed_barrier(record.configuration, site, status);
     // Until its successor has passed the barrier, no later commit is acknowledged.
-    const bool is_replaced_standby = record.configuration.requires_standby() && status.is_verified() &&
-                                     site != record.configuration.synchronous_site &&
+    const bool is_replaced_standby = !is_barrier_passed && record.configuration.requires_standby() &&
+                                     status.is_verified() && site != record.configuration.synchronous_site &&
                                      is_live_standby(record, site);
     return std::tuple(has_copy, is_intact_primary, status.is_in_epoch_of(record),
                       has_protected_commits && status.is_verified(), is_replaced_standby, is_disk_current,

@@ -38,6 +38,8 @@ TEST_F(ReplacedStandbyTest, IsAdvisedUntilItsSuccessorHasPassedTheBarrier) {
   adopt_record("c");
   set_tails("c", 20, 20);
   EXPECT_EQ(select_advised_site(record_, statuses_), "c");
+  restart_storage("c");
+  EXPECT_EQ(select_advised_site(record_, statuses_), "c");
 }
 
 TEST_F(ReplacedStandbyTest, LosesExactlyATailAfterTheBarrierOfALaterTerm) {

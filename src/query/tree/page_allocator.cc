@@ -334,11 +334,13 @@ bool is_page_of_earlier_tree(const RunContext& run, PageId page_id) {
   PageId first_id{page_id.value / kExtentPageCount * kExtentPageCount};
   if (PageStack::is_trunk(*run.pages.read_page(first_id))) ++first_id.value;
   if (page_id <= first_id || first_id < get_guard_page(run.stream_count)) return false;
-  const auto owner_stamp = load_field<uint64_t>(*run.pages.read_page(first_id), kTreeStampOffset);
-  const Page& page = *run.pages.read_page(page_id);
   // A page that storage has deleted meanwhile reads as zeros, and the stamp of the catalog is 0 too.
-  const bool is_deleted = page.header.scn == Scn{} && load_field<PageType>(page, 0) == PageType::kUnused;
-  return is_deleted || load_field<uint64_t>(page, kTreeStampOffset) != owner_stamp;
+  const auto find_stamp = [&](PageId id) -> std::optional<uint64_t> {
+    const Page& page = *run.pages.read_page(id);
+    if (page.header.scn == Scn{} && load_field<PageType>(page, 0) == PageType::kUnused) return std::nullopt;
+    return load_field<uint64_t>(page, kTreeStampOffset);
+  };
+  return find_stamp(page_id) != find_stamp(first_id);
 }
 
 void free_node(const RunContext& run, const TreeId& tree, PageId page_id) {

@@ -87,6 +87,13 @@ std::string get_failure_of_one_seed(const SimulationOptions& options) {
   return failure;
 }
 
+TEST(SimulationTest, FormerPrimaryReportsItsLagAfterAClockStepAndAnOldDisk) {
+  ASSERT_TRUE(
+      get_failure_of_one_seed({.seed = 5200767, .has_site_d = true}).starts_with("reported lag is too"))
+      << "the known issue is fixed, or the seed draws other faults";
+  GTEST_SKIP() << "expected failure: the reported lag is too small";
+}
+
 TEST(SimulationTest, EndlessEventsFailTheRun) {
   const auto schedule_endless_events = [](const ScenarioContext& context) {
     Scheduler& scheduler = context.environment.get_scheduler();
