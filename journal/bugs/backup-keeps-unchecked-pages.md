@@ -27,4 +27,14 @@ A run now needs a comparison with a checked site at or after the base's checkpoi
 The cost: a run from an unchecked source can wait for one `checkpoint_interval` of a checked site, and fails if that exceeds `--timeout`.
 The tests are `test_checked_site_with_an_old_checkpoint_confirms_no_backup`, `test_repeated_backup_compares_the_unchecked_pages_of_an_earlier_run` and `test_backup_succeeds_after_every_site_has_discarded_its_page_scns`.
 
+**Fifth fix.** A tester, a model, showed two more single runs that exited with 0 although the restore lacked a row.
+
+- The copy began on a site with an outdated page and continued on an unchecked primary, whose identifier replaced the first. A base from sources with different identifiers now gets `kMixedPagesId`, which matches no site.
+  Keeping the first identifier unless it is the primary's was rejected by reading: after a switch away from an unreachable primary, its return would confirm the mixed base.
+- The comparison skips a page that has changed after the base's checkpoint and leaves it to the check of the redo, but the run ended at the tail of a lagging source, before that change.
+  The run now needs the redo up to the highest skipped page SCN, and otherwise exits with 1. Raising only the target time was rejected by reading, because a run also ends when its source stalls.
+
+The cost: a mixed base is copied again or the run fails, and a run from a lagging unchecked source lasts longer by that lag.
+Neither case has a regression test in the project. The tester's two scripts, which depend on timing, lost the row on real processes before the fix and not after it.
+
 **Test.** `test_following_replaces_unchecked_pages_after_the_seed_of_their_site`.

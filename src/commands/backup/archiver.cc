@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <limits>
 #include <variant>
 
 #include "commands/backup/base_copier.h"
@@ -41,6 +42,9 @@ constexpr Duration kProtectionTimeout = 15s;
 constexpr Duration kFailureLogInterval = 60s;
 constexpr size_t kMaxFailureSize = 500;
 constexpr int kMaxBaseAttemptCount = 4;  // Of a single run.
+
+// The unchecked_pages_id of a base backup whose sources had different ones, so that it matches no site.
+constexpr uint64_t kMixedPagesId = std::numeric_limits<uint64_t>::max();
 
 Scn get_initial_checked_scn(const Series* series) { return series == nullptr ? Scn{} : series->last_scn; }
 
@@ -380,6 +384,7 @@ class Archiver {
     }
     begin_base(catalog_, *state_.record, source, needs_full_base_ || !unrepaired_mismatch_.empty());
     unrepaired_mismatch_.clear();
+    max_skipped_page_scn_ = {};
     catalog_.unchecked_pages_id.value = unchecked_pages_id_ = source.unchecked_pages_id;
     commit_structure();
     file_checker_.restart_check(list_referenced_files(catalog_));
@@ -469,8 +474,11 @@ class Archiver {
       std::erase(other_sites, source_site_);
       base_copier_.emplace(base_connection_, directory_, throttle_, source_site_, std::move(other_sites));
     }
-    if (is_copying_pages() && source.unchecked_pages_id != 0)
-      catalog_.unchecked_pages_id.value = unchecked_pages_id_ = source.unchecked_pages_id;
+    if (is_copying_pages() && source.unchecked_pages_id != 0 &&
+        source.unchecked_pages_id != unchecked_pages_id_) {
+      unchecked_pages_id_ = unchecked_pages_id_ == 0 ? source.unchecked_pages_id : kMixedPagesId;
+      catalog_.unchecked_pages_id.value = unchecked_pages_id_;
+    }
     const CopyState state = base_copier_->copy_until(source, Clock::now() + kCopyDuration);
     // The catalog must not list it as restorable before the files that it shares are verified.
     if (file_checker_.has_unchecked_files(list_required_files(get_series(), get_base())))
@@ -482,7 +490,8 @@ class Archiver {
   // The redo shows an outdated page only at its next change, which may never come.
   void compare_unchecked_pages() {
     confirmed_checkpoint_scn_.reset();
-    const std::optional<std::string> mismatch = replace_outdated_pages(cluster_, state_, directory_);
+    const std::optional<std::string> mismatch =
+        replace_outdated_pages(cluster_, state_, directory_, max_skipped_page_scn_);
     if (!mismatch) {
       const Scn scn = get_base().checkpoint.scn;
       if (has_checked_site(state_, scn) || has_primary_pages(state_, unchecked_pages_id_))
@@ -510,7 +519,8 @@ class Archiver {
     if (Clock::now() > *comparison_deadline_) return true;
     const Scn scn = get_base().checkpoint.scn;
     if (!has_checked_site(state_, scn)) return !has_applying_checked_site(state_);
-    if (const std::optional<std::string> mismatch = replace_outdated_pages(cluster_, state_, directory_)) {
+    if (const std::optional<std::string> mismatch =
+            replace_outdated_pages(cluster_, state_, directory_, max_skipped_page_scn_)) {
       unrepaired_mismatch_ = *mismatch;
       needs_full_base_ = true;
       progress_time_ = Clock::now();
@@ -709,7 +719,7 @@ class Archiver {
   bool has_reached_target() {
     const WallTime time = std::max(target_time_, get_base().end_time);
     const bool has_clock_stepped_back = time > get_newest_redo_time(state_) + kMaxClockSkew;
-    return target_epoch_id_ != 0 && get_series().last_scn >= target_scn_ &&
+    return target_epoch_id_ != 0 && get_series().last_scn >= std::max(target_scn_, max_skipped_page_scn_) &&
            (get_series().last_time > time || has_clock_stepped_back);
   }
 
@@ -741,7 +751,9 @@ class Archiver {
     wait_for_claims();
     if (!base_damage_.empty())
       throw BackupError(ErrorCode::kCorruption, "{}; repeat the command with --full", base_damage_);
-    if (!are_pages_confirmed()) {
+    const bool has_uncompared_pages =
+        get_series().last_scn < max_skipped_page_scn_ && !has_primary_pages(state_, unchecked_pages_id_);
+    if (!are_pages_confirmed() || has_uncompared_pages) {
       throw BackupError(
           ErrorCode::kUnavailable,
           "acknowledged commits may be missing, because the pages were accepted with "
@@ -773,6 +785,7 @@ class Archiver {
   ClockComparer clock_comparer_;
   uint64_t unchecked_pages_id_;  // As in the catalog, which does not store it before cluster version 7.
   std::optional<Scn> confirmed_checkpoint_scn_;  // Of the base backup whose unchecked pages were confirmed.
+  Scn max_skipped_page_scn_;  // check_pages() completes the comparison only with the redo up to this SCN.
   std::optional<TimePoint> comparison_deadline_;
   std::optional<Expirer> expirer_;
   std::string unrepaired_mismatch_;  // Unless it is empty, the next base backup shares nothing.

@@ -88,7 +88,7 @@ std::optional<BaseBackup> repair_base(ClusterConnection& cluster, const ClusterS
 }
 
 std::optional<std::string> replace_outdated_pages(ClusterConnection& cluster, const ClusterState& state,
-                                                  BackupDirectory& directory) {
+                                                  BackupDirectory& directory, Scn& max_skipped_scn) {
   const SiteStatuses::value_type* checked = nullptr;
   Scn deletion_scn;
   for (const auto& entry : state.statuses) {
@@ -108,6 +108,7 @@ std::optional<std::string> replace_outdated_pages(ClusterConnection& cluster, co
   BaseMismatch mismatch{bases.size() - 1};
   PageReader pages(directory, bases.back());
   visit_page_scns(cluster, site, status.storage.page_limit, [&](PageId page_id, Scn scn) {
+    if (scn > checkpoint_scn) max_skipped_scn = std::max(max_skipped_scn, scn);
     if (scn > checkpoint_scn || mismatch.pages.size() > kMaxRepairedPageCount) return;
     const Scn base_scn = pages.read_page_scn(page_id);
     if (base_scn < scn && (base_scn != Scn{} || !may_have_deleted_pages))

@@ -17,8 +17,10 @@ namespace redoguard::backup {
 // Gives the newest base backup, whose pages are committed, the later version of each page that a site with
 // checked page SCNs has from before its checkpoint. Returns a description of the outdated pages if they are
 // too many or unreadable, and otherwise nothing. Throws SiteError.
+// Skips the pages that have changed after its checkpoint, and raises `max_skipped_scn` to their SCNs.
 [[nodiscard]] std::optional<std::string> replace_outdated_pages(ClusterConnection& cluster,
                                                                 const ClusterState& state,
-                                                                BackupDirectory& directory);
+                                                                BackupDirectory& directory,
+                                                                Scn& max_skipped_scn);
 
 }  // namespace redoguard::backup
