@@ -24,6 +24,10 @@ The testers, all models, left these. Each comes from reading unless it says othe
 | Random keys | A large UPDATE, a COPY of scattered keys and a DELETE that is not [prepared](decisions/prepared-deletes.md) lock whole buckets. A damaged page of a bucket stops inserts once its section needs a merge. The rows export prints all rows of a bucket with one changed page |
 | Repair | Seen: damage that is found gradually needs several restarts of apply, 10 s apart. With 1,000 damaged pages, payments fell to 60/s for 10 s, and `status` advised a seed meanwhile |
 | etcd | With the clock margin, a standby whose storage had a long outage soon after a promotion is never confirmed as the grantor without etcd |
+| Apply | The applier repeats the read of an invalid page number without end, together with the other pages of its batch. Only [another bug](bugs/large-value-in-a-missing-tree.md) can request one |
+| Rejoin | Seen: an export of 103,000 dropped transactions took 33 s on a busy machine |
+| Collector | Seen: truncated values were not freed during 190 s with a fault about every 8 s. No run without faults was compared |
+| Forks | Two sites that answer a new etcd with empty disks, and later get their original disks back, [may be deposed](bugs/sequence-repeats-after-destroyed-successor.md) |
 
 ## Closed leads
 
